@@ -14,7 +14,7 @@ pub fn review(
     samples: &Samples,
     Pointer { name, text, .. }: &Pointer,
 ) -> Result<()> {
-    let offers = (0..samples.pages.len()).flat_map(|customer| samples.offered(customer, name));
+    let offers = samples.all_offered(name);
     let days = Vec::from_iter(offers.filter_map(|offer| match offer.found.value {
         Value::Date(day) => Some(day),
         _ => None,

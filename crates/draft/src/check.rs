@@ -9,7 +9,7 @@ use blindnotary_shape::{Found, Offer, Page, Shape, decimal};
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Beside, Error, Kind, Pointer, Reading, Result, calendar,
+    Beside, Error, Kind, Pointer, Reading, Result, Sample, calendar,
     draft::{Body, ONE_CUSTOMER},
     file,
     interview::Interview,
@@ -56,11 +56,21 @@ pub struct Samples<'a> {
     omitted: Vec<String>,
     /// For each customer.
     offers: Vec<Vec<Offer>>,
+    /// For each customer, each later page's body with what that offers.
+    pub later: Vec<Vec<(&'a [u8], Vec<Offer>)>>,
 }
 
 impl<'a> Samples<'a> {
-    fn new(shape: &'a Shape, pages: &'a [Page<&'a [u8]>], interview: &Interview) -> Self {
-        let samples = Self { shape, pages, omitted: interview.omitted.clone(), offers: Vec::new() };
+    fn new(
+        shape: &'a Shape,
+        (pages, all): (&'a [Page<&'a [u8]>], &[Sample<'a>]),
+        interview: &Interview,
+    ) -> Self {
+        let later = |it: &Sample<'a>| {
+            Vec::from_iter(it.later.iter().map(|&body| (body, shape.offers(0, &Page { body, ..it.page }))))
+        };
+        let (omitted, later) = (interview.omitted.clone(), all.iter().map(later).collect());
+        let samples = Self { shape, pages, omitted, offers: Vec::new(), later };
         let offers =
             (0..pages.len()).map(|customer| samples.offers_of(customer, pages[customer].body)).collect();
         Self { offers, ..samples }
@@ -69,6 +79,23 @@ impl<'a> Samples<'a> {
     /// What a customer's page offers for `field`.
     pub fn offered<'s>(&'s self, customer: usize, field: &'s str) -> impl Iterator<Item = &'s Offer> {
         self.offers[customer].iter().filter(move |offer| offer.field == field)
+    }
+
+    /// What all of a customer's pages offer for `field`, each after its page's body.
+    pub fn offered_anywhere<'s>(
+        &'s self,
+        customer: usize,
+        field: &'s str,
+    ) -> impl Iterator<Item = (&'s [u8], &'s Offer)> {
+        let later =
+            self.later[customer].iter().flat_map(|(body, offers)| offers.iter().map(move |it| (*body, it)));
+        let first = self.offered(customer, field).map(move |it| (self.pages[customer].body, it));
+        first.chain(later.filter(move |it| it.1.field == field))
+    }
+
+    /// What all pages of all customers offer for `field`.
+    pub fn all_offered<'s>(&'s self, field: &'s str) -> impl Iterator<Item = &'s Offer> {
+        (0..self.pages.len()).flat_map(move |customer| self.offered_anywhere(customer, field)).map(|it| it.1)
     }
 
     /// What a customer's page would offer if it had this `body`.
@@ -125,8 +152,9 @@ pub fn run(
     interview: &mut Interview,
     (shape, link): (&Value, &Value),
     body: &Body,
-    pages: &[Page<&[u8]>],
+    all: &[Sample],
 ) -> Result<Checked> {
+    let pages = &Vec::from_iter(all.iter().map(|it| it.page));
     let has_cursor = body.placed.iter().any(|it| shape["requests"][0]["cursor"] == it.name);
     let shape = unbounded(shape.clone())?;
     let readings = fit(&shape, pages)?;
@@ -138,14 +166,15 @@ pub fn run(
         return Err(Error(problem.to_owned()));
     }
 
-    let samples = Samples::new(&shape, pages, interview);
+    let samples = Samples::new(&shape, (pages, all), interview);
+    let refused = interview.refused.count();
     body.meant.review(interview, &samples)?;
     body.placed.iter().try_for_each(|pointer| match pointer.kind {
         Kind::Amount => review_limit(interview, &samples, pointer),
         Kind::Date => calendar::review(interview, &samples, pointer),
         _ => Ok(()),
     })?;
-    if interview.questions.is_empty() {
+    if interview.questions.is_empty() && interview.refused.count() == refused {
         body.meant.spoils().iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
         check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
         unshared::review(interview, body, &samples)?;
@@ -176,8 +205,10 @@ fn review_limit(
 ) -> Result<()> {
     let sign = |offer: &Offer| totals::amount(offer).signum();
     let with_sign = |wanted: i128| {
-        let mut offers = (0..samples.pages.len()).flat_map(|customer| samples.offered(customer, name));
-        offers.find(|offer| sign(offer) == wanted).map(|offer| offer.found.spelling.clone())
+        samples
+            .all_offered(name)
+            .find(|offer| sign(offer) == wanted)
+            .map(|offer| offer.found.spelling.clone())
     };
     if let (true, Some(above), Some(below)) = (interview.limits_total(name), with_sign(1), with_sign(-1)) {
         let rows = Beside::of_rows(format!("{name}.offset"), text.clone(), vec![above, below]);
@@ -188,24 +219,30 @@ fn review_limit(
             "point at the kind of account with --word, or hold the debts' place",
         )?;
     }
-    if samples.offered(0, name).map(sign).sum::<i128>() >= 0
-        || interview.upper_bound(name) <= Some(0.0)
-        || interview.has_lower_bound(name)
-    {
-        return Ok(());
-    }
-    let rows = Beside::of_rows(format!("{name}.below_zero"), text.clone(), Vec::new());
-    let problem = format!("{name} is below zero, so the largest debt meets its upper limit");
+    let has_upper_bound = interview.upper_bound(name).is_some();
+    let (sign, topic, problem, bound) = match interview.has_lower_bound(name) {
+        false if interview.upper_bound(name) > Some(0.0) => {
+            (-1, "below", "upper", "a lower bound instead, as in --set NAME.sum_at_least=-1000")
+        }
+        true if !has_upper_bound && interview.is_capped(name) => {
+            (1, "above", "lower", "an upper bound instead, as in --set NAME.sum_at_most=1000")
+        }
+        _ => return Ok(()),
+    };
+    let question = format!("{name}.{topic}_zero");
+    interview.settle(&question);
+    let Some(example) = with_sign(sign) else { return Ok(()) };
     interview.doubt(
-        rows,
-        &problem,
-        &format!("give it a lower bound instead, as in --set {name}.sum_at_least=-1000"),
+        Beside::of_rows(question, text.clone(), vec![example]),
+        &format!("{name} may be {topic} zero, and if the bank writes debts so, the largest meets its {problem} limit"),
+        &format!("give it {}", bound.replace("NAME", name)),
     )
 }
 
 /// The shape that has these `keys` for `request`.
 pub fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<String, Value>) -> Value {
     let mut shape = json!({"requests": [keys], "fields": fields});
+    file::remove(&mut shape["requests"][0], "held");
     let pages = &request["pages"];
     // Pages that only a login ties are checked one at a time.
     let most = if link.is_null() { link } else { pages.get("most").unwrap_or(pages) };

@@ -12,7 +12,7 @@ use crate::{
 };
 
 impl Draft {
-    /// Describes all that the skeletons leave free. It gives the questions that must
+    /// Describes all that the skeletons leave free, and checks the template as a whole. It gives the questions that must
     /// be answered first, or else what the author should know.
     pub fn close(&mut self, answers: &Answers) -> Result<Result<Vec<String>, Vec<Question>>> {
         let mut file = self.file.clone();
@@ -30,13 +30,24 @@ impl Draft {
         if !questions.is_empty() {
             return Ok(Err(questions));
         }
+        let mut notes = Vec::new();
+        for interview in self.review_whole(&mut file, answers)? {
+            questions.extend(interview.questions);
+            notes.extend(interview.notes);
+            self.applied.extend(interview.applied);
+        }
+        if !questions.is_empty() {
+            return Ok(Err(questions));
+        }
+        self.fields.extend(file["fields"].as_object().cloned().unwrap_or_default());
         (self.file, self.described) = (file, described);
         let note = format!(
             "All samples have the same null, true, false or [] at {}. A page that differs there gets the verdict \
              `changed`, unless you free that value by name.",
             held.join(", ")
         );
-        Ok(Ok(Vec::from_iter((!held.is_empty()).then_some(note))))
+        notes.extend((!held.is_empty()).then_some(note));
+        Ok(Ok(notes))
     }
 
     /// Asks about each sort of value without which a sample's later pages don't fit. A new key whose value is described

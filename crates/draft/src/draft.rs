@@ -14,19 +14,22 @@ use serde_json::{Map, Value, json};
 use crate::{
     Answers, Beside, Error, Kind, Pointer, Question, Result, charset,
     check::{self, Meant},
-    fields::{declared, settle, settle_link},
+    fields::{declared, fill_inputs, settle, settle_link},
     file::{self, BODY_KEYS},
     format::response,
     interview::{Applied, Interview},
     json::{closing, tree::Node},
     lengths,
     old::{self, Old},
+    outline::Refusals,
     spelling, table,
+    unread::Unread,
+    whole::Kept,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
-const SHAPE_KEYS: [&str; 9] =
-    ["table", "head", "lists", "guard", "last_tag", "dialect", "separator", "quotes", charset::KEY];
+const SHAPE_KEYS: [&str; 10] =
+    ["table", "head", "held", "lists", "guard", "last_tag", "dialect", "separator", "quotes", charset::KEY];
 /// The most bytes of a cursor without `longest`.
 const USUAL_CURSOR: usize = 128;
 
@@ -35,12 +38,20 @@ pub struct Draft {
     pub(crate) file: Value,
     /// For each request.
     pub(crate) old: Vec<Old>,
-    pointers: Vec<Pointer>,
+    pub(crate) pointers: Vec<Pointer>,
     pub(crate) fields: Map<String, Value>,
     /// The fields that some request has, each with that request's index.
-    placed: BTreeMap<String, usize>,
+    pub(crate) placed: BTreeMap<String, usize>,
     /// Those of them that depend on which row a borrower picks.
     picked: Vec<String>,
+    /// Those of them whose requests hold a value at the author's word.
+    pub(crate) holding: BTreeSet<String>,
+    /// The words that each field `take`s in the file. Samples are read with a value in place of any input there.
+    takes: BTreeMap<String, Value>,
+    /// Every page of the requests that have fields.
+    pub(crate) pages: Vec<Kept>,
+    /// The figures that the outlines pass over.
+    pub(crate) unread: Vec<Unread>,
     pub(crate) applied: Applied,
     /// By their requests' indexes, each customer's first page of JSON.
     pub(crate) roots: BTreeMap<usize, Vec<Node>>,
@@ -56,7 +67,7 @@ pub struct Draft {
 pub struct Sample<'a> {
     /// The first page.
     pub page: Page<&'a [u8]>,
-    /// The bodies of any later ones. Only an outline or a table is drafted from them too.
+    /// The bodies of any later ones. JSON is checked against them, and an outline or a table is drafted from them too.
     pub later: Vec<&'a [u8]>,
     /// What finds the customer's login in those, so that no question shows it and no template has it.
     pub secrets: Option<Arc<dyn Secrets>>,
@@ -163,6 +174,10 @@ impl Draft {
             return Err(Error(problem.to_owned()));
         }
         Ok(Self {
+            takes: fields.iter().map(|(name, field)| (name.clone(), field["take"].clone())).collect(),
+            holding: BTreeSet::new(),
+            pages: Vec::new(),
+            unread: Vec::new(),
             file,
             old,
             pointers,
@@ -232,6 +247,13 @@ impl Draft {
         };
         let has_picked_hole = self.picked_hole(request).is_some();
         self.picked.extend(if has_picked_hole { placed.clone() } else { checked.picked });
+        self.holding.extend(placed.iter().filter(|_| interview.has_held).cloned());
+        for (customer, Sample { page, later, .. }) in samples.iter().enumerate() {
+            let kept =
+                |body: &&[u8]| Kept { request, customer, head: page.head.to_vec(), body: body.to_vec() };
+            self.pages.extend([&page.body].into_iter().chain(later).map(kept));
+        }
+        self.unread.extend(interview.unread);
         self.placed.extend(placed.into_iter().map(|name| (name, request)));
         if !interview.roots.is_empty() {
             self.roots.insert(request, interview.roots);
@@ -244,9 +266,9 @@ impl Draft {
         Ok(Step::Done(Shaped { readings: checked.readings, notes: interview.notes }))
     }
 
-    /// Whether the request with this index has been given an outline or a table, which later pages can add to.
+    /// Whether the request with this index has been given a shape, which later pages can add to or speak against.
     pub fn learns_from_later_pages(&self, request: usize) -> bool {
-        ["outline", "table"].iter().any(|key| self.file["requests"][request].get(key).is_some())
+        ["json", "outline", "table"].iter().any(|key| self.file["requests"][request].get(key).is_some())
     }
 
     /// Takes the place of an `earlier` draft from fewer pages. An answer that only that one needed is no mistake.
@@ -256,8 +278,12 @@ impl Draft {
 
     /// An id that this request sends, and that a borrower picks from an earlier page.
     fn picked_hole(&self, request: usize) -> Option<&String> {
-        let sent = self.file["requests"][request].to_string();
-        self.picked.iter().find(|&id| self.file["link"] != *id && sent.contains(&format!("{{{{{id}}}}}")))
+        self.picked.iter().find(|&id| self.file["link"] != *id && self.sends(request, id))
+    }
+
+    /// Whether the request with this index has a hole for the field `id`.
+    pub(crate) fn sends(&self, request: usize, id: &str) -> bool {
+        self.file["requests"][request].to_string().contains(&format!("{{{{{id}}}}}"))
     }
 
     /// One pass over a request's pages. There is no body while a question is open that it depends on.
@@ -265,9 +291,10 @@ impl Draft {
         &self,
         request: usize,
         samples: &[Sample],
-        answers: &'a Answers,
+        (answers, refused): (&'a Answers, Refusals),
     ) -> Result<(Interview<'a>, Option<Body<'_>>)> {
         let mut interview = Interview::new(answers, request, self.fields.clone());
+        interview.refused = refused;
         interview.today = self.today;
         interview.old = self.old[request].clone();
         interview.is_last = file::requests(&self.file)[request + 1..].iter().all(file::is_document);
@@ -291,6 +318,7 @@ impl Draft {
                 interview.earlier.push((pointer.clone(), self.placed[&pointer.name]));
             }
             settle(&mut interview, pointer)?;
+            fill_inputs(&mut interview.fields[&pointer.name], pointer, &self.file["values"]);
             if self.file["link"] == pointer.name {
                 settle_link(&mut interview, pointer)?;
                 interview.repeated.insert(pointer.name.clone());
@@ -320,13 +348,22 @@ impl Draft {
         samples: &[Sample],
         answers: &'a Answers,
     ) -> Result<Asking<Attempt<'a>>> {
-        let pages = &Vec::from_iter(samples.iter().map(|it| it.page));
-        let (mut interview, body) = self.write(request, samples, answers)?;
-        let Some(body) = body.filter(|_| interview.questions.is_empty()) else {
-            return Ok(Err(interview.questions));
+        let (mut refused, mut applied) = (Refusals::default(), Applied::default());
+        // Each freedom that the author refuses leads to a narrower outline, which has questions of its own.
+        let (mut interview, body, checked) = loop {
+            let known = refused.count();
+            let (mut interview, body) = self.write(request, samples, (answers, refused))?;
+            let Some(body) = body.filter(|_| interview.questions.is_empty()) else {
+                return Ok(Err(interview.questions));
+            };
+            let shape = self.alone(request, (&body.keys, &body.placed), &interview.fields);
+            let checked = check::run(&mut interview, (&shape, &self.file["link"]), &body, samples)?;
+            interview.applied.extend(applied);
+            if interview.refused.count() == known {
+                break (interview, body, checked);
+            }
+            (refused, applied) = (interview.refused, interview.applied);
         };
-        let shape = self.alone(request, (&body.keys, &body.placed), &interview.fields);
-        let checked = check::run(&mut interview, (&shape, &self.file["link"]), &body, pages)?;
         if let Some(id) = self.picked_hole(request) {
             body.placed.iter().try_for_each(|field| interview.check_picked(field, id))?;
         }
@@ -349,7 +386,7 @@ impl Draft {
 
     /// The template so far without its bounds, once every request has its shape. Every sample must fit that.
     pub fn unbounded(&self) -> Result<Template> {
-        file::without_bounds(&self.with_fields()?.to_string())
+        file::without_bounds(&self.with_fields(&self.file)?.to_string())
     }
 
     /// Frees the keys that only later pages have, as the author decides. `names` has what is new in each customer's rows,
@@ -403,18 +440,25 @@ impl Draft {
     }
 
     /// The file with its `fields`, unless some request still lacks one.
-    pub(crate) fn with_fields(&self) -> Result<Value> {
+    pub(crate) fn with_fields(&self, file: &Value) -> Result<Value> {
         if let Some(pointer) = self.pointers.iter().find(|it| !self.placed.contains_key(&it.name)) {
             return Err(pointer.missing());
         }
-        let mut file = self.file.clone();
+        let mut file = file.clone();
         file["fields"] = self.fields.clone().into_iter().filter(|it| !self.is_cursor(&it.0)).collect();
         Ok(file)
     }
 
     /// The template's text. It fails if an answer was never applied, since a misspelled one would leave a value free.
     pub fn finish(mut self, answers: &Answers) -> Result<String> {
-        self.file = self.with_fields()?;
+        self.file = self.with_fields(&self.file)?;
+        for (name, take) in &self.takes {
+            let take =
+                answers.set.get(&format!("{name}.take")).map_or(take.clone(), |it| it.split('|').collect());
+            if take.to_string().contains("{{") {
+                self.file["fields"][name]["take"] = take;
+            }
+        }
         self.applied.check(answers)?;
         if self.lacks_second_page {
             let problem = "no customer's table has a second page, so its count may be that of one page. Add a customer \
@@ -436,7 +480,7 @@ impl Draft {
         if has_space { "[!-~][ -~]+[!-~]" } else { "[!-~]+" }
     }
 
-    fn is_cursor(&self, name: &str) -> bool {
+    pub(crate) fn is_cursor(&self, name: &str) -> bool {
         file::requests(&self.file).iter().any(|request| request["pages"]["cursor"] == name)
     }
 }

@@ -56,7 +56,7 @@ impl Draft {
     /// The unbounded template, in which the request with this index asks for the days `from` and `to`. There is none if its
     /// period is no pair of inputs.
     pub fn for_period(&self, request: usize, [from, to]: [&str; 2]) -> Result<Option<Template>> {
-        let mut file = self.with_fields()?;
+        let mut file = self.with_fields(&self.file)?;
         for (key, day) in [("from", from), ("to", to)] {
             let input = file["requests"][request]["table"][key]
                 .as_str()

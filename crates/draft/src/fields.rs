@@ -69,6 +69,18 @@ pub fn settle(interview: &mut Interview, Pointer { name, kind, text }: &Pointer)
     Ok(())
 }
 
+/// Fills each input in the words that a `field` takes, so that the samples can be read. A word whose input has none of
+/// the `values` yet becomes the one that was pointed at.
+pub fn fill_inputs(field: &mut Value, pointer: &Pointer, values: &Value) {
+    for word in field.get_mut("take").and_then(Value::as_array_mut).into_iter().flatten() {
+        let values = values.as_object().into_iter().flatten().filter_map(|it| Some((it.0, it.1.as_str()?)));
+        let fill = |text: String, (name, value)| text.replace(&format!("{{{{{name}}}}}"), value);
+        if let Some(filled) = word.as_str().map(|it| values.fold(it.to_owned(), fill)) {
+            *word = if filled.contains("{{") { pointer.text.clone() } else { filled }.into();
+        }
+    }
+}
+
 /// Asks for the form of a link. No sample can show whether it is whole, or how other customers' ids vary.
 pub fn settle_link(interview: &mut Interview, Pointer { name, text, .. }: &Pointer) -> Result<()> {
     let Some(pattern) = interview.fields[name].get("pattern") else {

@@ -7,7 +7,8 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Answer, Difference, Error, Pointer, Result, json::tree::Node, old::Old, totals::without_figures,
+    Answer, Difference, Error, Pointer, Result, json::tree::Node, old::Old, outline::Refusals,
+    totals::without_figures, unread::Unread,
 };
 
 /// Among [`Answers::free`], [`Answers::keep`] or [`Answers::omit`], stands for all that have no answer of their own.
@@ -204,6 +205,14 @@ pub struct Interview<'a> {
     pub omitted: Vec<String>,
     /// The free values that could be held, and in which some rows differ.
     telling: Vec<String>,
+    /// Whether the author holds some value of JSON.
+    pub has_held: bool,
+    /// The freedoms of an outline that the author won't have.
+    pub refused: Refusals,
+    /// The texts of an outline that the author has let into the template.
+    pub approved: Vec<String>,
+    /// The figures that an outline passes over.
+    pub unread: Vec<Unread>,
     pub notes: Vec<String>,
 }
 
@@ -234,6 +243,10 @@ impl<'a> Interview<'a> {
             applied: Applied::default(),
             omitted: Vec::new(),
             telling: Vec::new(),
+            has_held: false,
+            refused: Refusals::default(),
+            approved: Vec::new(),
+            unread: Vec::new(),
             notes: Vec::new(),
         }
     }
@@ -320,7 +333,8 @@ impl<'a> Interview<'a> {
             return Err(Error(format!("with these answers, {problem}{example}. To prevent that, {remedy}")));
         }
         if self.answers.free.contains(&name) {
-            self.notes.push(format!("You have accepted that {problem}{example}."));
+            let note = format!("You have accepted that {problem}{example}.");
+            self.notes.extend(Some(note).filter(|it| !self.notes.contains(it)));
         } else {
             let text = format!("With these answers, {problem}. To prevent that, {remedy}.");
             self.ask(Question::Doubt { rows: Beside { name, ..rows }, text });
@@ -347,26 +361,16 @@ impl<'a> Interview<'a> {
         )
     }
 
-    /// Asks whether a limit on `field` may leave out the `unread` rows, if there are any.
-    pub fn doubt_unread(
-        &mut self,
-        field: &str,
-        own: String,
-        unread: Vec<String>,
-        remedy: &str,
-    ) -> Result<()> {
-        if unread.is_empty() {
-            return Ok(());
-        }
-        let problem = format!("the limit on {field} leaves out rows that stand elsewhere");
-        self.doubt(Beside::of_rows(format!("{field}.unread"), own, unread), &problem, remedy)
+    /// Whether leaving out a row could help some field to meet its bounds.
+    pub fn has_limit(&self) -> bool {
+        self.fields.keys().any(|name| self.is_capped(name))
     }
 
     /// Asks whether `field` may come from another row than `amount`.
     pub fn doubt_tie(&mut self, field: &Pointer, amount: &Pointer) -> Result<()> {
         let rows = Beside::of_rows(format!("{}.apart", field.name), field.text.clone(), Vec::new());
         let problem = format!(
-            "{} shares no row with {}, so on a page with several it may be another account's or payment's",
+            "{} shares no row with {}, so it, and whatever its row holds, may be another account's or payment's",
             field.name, amount.name
         );
         self.doubt(Beside { held: None, ..rows }, &problem, "choose a row that has both")

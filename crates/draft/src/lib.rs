@@ -36,6 +36,7 @@ mod ends;
 mod fields;
 mod file;
 mod format;
+mod freedoms;
 mod head;
 mod interview;
 mod json;
@@ -52,9 +53,10 @@ mod table_rows;
 mod table_skeleton;
 mod table_spelling;
 mod totals;
-
+mod unread;
 mod unshared;
 mod upgrade;
+mod whole;
 
 pub use self::{
     amend::{check_amendment, fold_change},
@@ -63,6 +65,7 @@ pub use self::{
     file::{
         add_requests, is_unfinished, linked_by_login, rewrite, with_cursor, with_document, without_bounds,
     },
+    freedoms::freedoms,
     interview::{Answers, Beside, Question, REST},
     outline::{Answer, Difference, Scope, Variant},
     pointer::{Kind, Pointer},

@@ -22,13 +22,6 @@ pub enum Kind {
     Amount,
 }
 
-impl Kind {
-    /// Whether a lender takes such a field to say something about the amount beside it.
-    pub(crate) fn describes_amount(self) -> bool {
-        matches!(self, Self::Text | Self::Word | Self::Date)
-    }
-}
-
 /// A field, and its value on the first customer's page.
 #[derive(Clone, Debug)]
 pub struct Pointer {

@@ -305,6 +305,10 @@ pub fn fitting(field: &Value, takes_all: bool, values: &[String]) -> BTreeSet<St
     let mut field = field.clone();
     let is_kept = |key: &str| ["type", "like", "negative", "months", "pattern", "longest"].contains(&key);
     crate::file::retain(Some(&mut field), |key| is_kept(key) || takes_all && key == "take");
+    // A row's hidden word may have any length.
+    if field["type"] == "word" && field.get("longest").is_none() {
+        field["longest"] = LONGEST_ID.into();
+    }
     let values = Vec::from_iter(BTreeSet::from_iter(values.iter().cloned()));
     let read = values.chunks(MAX_TRIED).flat_map(|values| read(field.clone(), values));
     values.iter().zip(read).filter(|it| it.1.is_some()).map(|it| it.0.clone()).collect()

@@ -27,7 +27,7 @@ pub fn amount(offer: &Offer) -> i128 {
     }
 }
 
-/// A row that has the sum of all others, or that under the same words has that of its neighbours in several lists.
+/// A row that has the sum of several neighbours, or that under the same words has one neighbour's amount in several lists.
 pub fn find(lists: &[Vec<Row>]) -> Option<String> {
     let sums = Vec::from_iter(lists.iter().map(|rows| sums(rows)));
     let is_usual = |row: &str| {
@@ -35,9 +35,8 @@ pub fn find(lists: &[Vec<Row>]) -> Option<String> {
             |sums: &&Vec<(&str, usize)>| sums.iter().any(|it| without_figures(it.0) == without_figures(row));
         sums.iter().filter(has_it).count() > 1
     };
-    lists.iter().zip(&sums).find_map(|(rows, sums)| {
-        let is_total =
-            |&&(row, parts): &&(&str, usize)| parts > 1 && parts + 1 == rows.len() || is_usual(row);
+    sums.iter().find_map(|sums| {
+        let is_total = |&&(row, parts): &&(&str, usize)| parts > 1 || is_usual(row);
         sums.iter().find(is_total).map(|it| it.0.to_owned())
     })
 }

@@ -8,10 +8,10 @@ use blindnotary_shape::{Page, Value as Found};
 use blindnotary_text::unescape;
 use serde_json::Value;
 
-use crate::{Kind, Result, check::Samples, draft::Body, interview::Interview};
+use crate::{Kind, Result, check::Samples, draft::Body, interview::Interview, outline::is_of_calendar};
 
-/// The keys of a shape whose values are words of its own language. An outline's drafter asks about each of its texts.
-const OF_LANGUAGE: [&str; 5] = ["separator", "lists", "dialect", "charset", "outline"];
+/// The keys of a shape whose values are words of its own language.
+const OF_LANGUAGE: [&str; 5] = ["separator", "lists", "dialect", "charset", "held"];
 
 /// The words of a `text`, in lower case.
 fn words(text: &str) -> Vec<String> {
@@ -29,7 +29,7 @@ fn add_texts(value: &Value, is_skeleton: bool, texts: &mut BTreeSet<String>) {
             }
         }
         Value::Array(items) => items.iter().for_each(|item| add_texts(item, is_skeleton, texts)),
-        Value::String(text) if is_skeleton || text != "any" => _ = texts.insert(text.clone()),
+        Value::String(text) if is_skeleton || text != "any" => _ = texts.insert(text.trim().to_owned()),
         Value::Number(number) if is_skeleton => _ = texts.insert(number.to_string()),
         _ => {}
     }
@@ -48,16 +48,25 @@ fn vocabulary(page: &Page<&[u8]>) -> BTreeSet<String> {
 pub fn review(interview: &mut Interview, body: &Body, samples: &Samples) -> Result<()> {
     let answers = interview.answers;
     let kept = answers.texts.iter().filter(|it| *it.1).map(|it| it.0).chain(&answers.keep);
-    let typed = answers.hold.values().flatten().chain(answers.set.values()).chain(kept);
+    let typed =
+        answers.hold.values().flatten().chain(answers.set.values()).chain(kept).chain(&interview.approved);
     let typed = BTreeSet::from_iter(typed.chain([&interview.old.0.to_string()]).flat_map(|it| words(it)));
     let mut texts = BTreeSet::new();
     add_texts(&body.keys, false, &mut texts);
-    let pages = Vec::from_iter(samples.pages.iter().map(vocabulary));
+    let of_customer = |(page, later): (&Page<&[u8]>, &Vec<(&[u8], _)>)| {
+        let later = later.iter().flat_map(|it| vocabulary(&Page { body: it.0, ..*page }));
+        BTreeSet::from_iter(later.chain(vocabulary(page)))
+    };
+    let pages = Vec::from_iter(samples.pages.iter().zip(&samples.later).map(of_customer));
     let is_personal =
         |word: &String| !typed.contains(word) && pages.iter().filter(|it| it.contains(word)).count() == 1;
     texts.retain(|text| {
-        let constants = text.split('{').map(|it| it.rsplit('}').next().unwrap_or(it));
-        constants.flat_map(words).any(|word| is_personal(&word))
+        let constants =
+            text.split('{').map(|it| match it.strip_prefix("one of ").or(it.strip_prefix("text but ")) {
+                Some(words) => words,
+                None => it.rsplit('}').next().unwrap_or(it),
+            });
+        constants.flat_map(words).any(|word| is_personal(&word) && !is_of_calendar(&word))
     });
     for pointer in &body.placed {
         let field = &interview.fields[&pointer.name];

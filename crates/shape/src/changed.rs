@@ -77,7 +77,7 @@ impl Body {
     fn ignore(&mut self, shape: &Shape, new: &NewName) -> bool {
         match self {
             Self::Json(node) | Self::Outline(Outline { json: Some(node), .. }) if shape.is_closed => {
-                node.allow_change(new, &shape.end_flags)
+                node.allow_change(new, &shape.held)
             }
             Self::Json(node) => node.ignore(new),
             Self::Frozen(body) => body.ignoring(new).map(|it| *body = it).is_some(),

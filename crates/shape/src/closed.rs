@@ -115,11 +115,12 @@ impl Node {
     }
 
     /// Whether it has no field and tests nothing, so that another value in its place is a change and no failure.
-    pub fn only_describes(&self, end_flags: &[String]) -> bool {
-        let inner = |node: &Self| node.only_describes(end_flags);
+    pub fn only_describes(&self, held: &[String]) -> bool {
+        let inner = |node: &Self| node.only_describes(held);
         match &self.form {
+            _ if held.contains(&self.place) => false,
             Form::Free | Form::Scalar | Form::TextOrNumber => true,
-            Form::Bare(_) => self.start().is_some() && !end_flags.contains(&self.place),
+            Form::Bare(_) => self.start().is_some(),
             Form::Object(members) => members.iter().all(|(_, node)| inner(node)),
             Form::Items(nodes) | Form::Either(nodes) => nodes.iter().all(inner),
             Form::Optional(node) | Form::Each { item: node, .. } => inner(node),
@@ -176,7 +177,7 @@ impl Node {
     }
 
     /// Allows the change `new`, if its place is in here. It can't loosen a field or a test.
-    pub fn allow_change(&mut self, new: &NewName, end_flags: &[String]) -> bool {
+    pub fn allow_change(&mut self, new: &NewName, held: &[String]) -> bool {
         let Some((key, sort)) = Sort::split(new) else { return false };
         let mut outcome = None;
         self.visit(&mut |node| {
@@ -198,7 +199,7 @@ impl Node {
                 }
                 _ => return,
             };
-            outcome = Some(changed.only_describes(end_flags) && changed.allow(sort).is_some());
+            outcome = Some(changed.only_describes(held) && changed.allow(sort).is_some());
         });
         outcome == Some(true)
     }

@@ -32,6 +32,8 @@ pub struct Declared {
     pub is_picked_by_test: bool,
     /// Which other fields have the same picked rows and which needn't, such as `, shared with kind`.
     pub ties: String,
+    /// If the borrower picks its row, the other fields that must come from that row, or from one in or around it.
+    pub tied: Vec<String>,
     /// Whether its type is `id`.
     pub is_id: bool,
     /// For a date, whether version 4 would ask for a `utc_offset` beside its `from`.
@@ -89,6 +91,12 @@ impl Shape {
                 is_picked,
                 is_picked_by_test: field.is_picked || self.fields.iter().enumerate().any(tests_row),
                 ties,
+                tied: (0..self.fields.len())
+                    .filter(|&other| {
+                        other != index && picked.tie(index, other).is_some_and(|it| it != Tie::Apart)
+                    })
+                    .map(|other| self.fields[other].name.clone())
+                    .collect(),
                 is_id: matches!(field.kind, Kind::Id),
                 lacks_zone: field.lacks_zone(),
                 is_link: field.is_link,
@@ -208,8 +216,6 @@ impl Shape {
 
     /// Names the tested or shown fields that share the picked rows of the one with this index, and those that needn't.
     fn ties(&self, picked: &PickedRows, index: usize) -> String {
-        // Nobody expects the customer's name to stand in an account's row.
-        let is_of_customer = |field: &Field| field.is_link || matches!(field.kind, Kind::Name);
         let says_something = |field: &Field| field.show || !tests(field).2.is_empty();
         let own = &self.fields[index];
         let phrase = |(tie, words): (Tie, &str)| {
@@ -217,7 +223,7 @@ impl Shape {
                 other != index
                     && says_something(field)
                     && picked.tie(index, other) == Some(tie)
-                    && (tie != Tie::Apart || !is_of_customer(own) && !is_of_customer(field))
+                    && (tie != Tie::Apart || !own.is_link && !field.is_link)
             });
             let names = Vec::from_iter(tied.map(|(_, field)| field.name.as_str())).join(" and ");
             (says_something(own) && !names.is_empty()).then(|| format!(", {words} {names}"))

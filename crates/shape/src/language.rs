@@ -32,6 +32,8 @@ pub struct Shape {
     /// The places of the constants in JSON that say that a list is whole.
     #[doc(hidden)]
     pub end_flags: Vec<String>,
+    /// The places in JSON that no change can loosen: those flags, and what its requests have under `held`.
+    pub(crate) held: Vec<String>,
     /// What it was parsed from.
     #[doc(hidden)]
     pub text: Arc<serde_json::Value>,
@@ -129,6 +131,8 @@ pub struct Cursor {
     pub is_proved: bool,
     /// Whether the last page must have none.
     pub ends: bool,
+    /// Whether every page must have its key.
+    pub is_needed: bool,
 }
 
 /// The skeleton of a response's body, by its format.
@@ -218,7 +222,10 @@ impl Node {
 
     /// Whether an object must have it exactly once.
     pub fn is_needed(&self) -> bool {
-        !matches!(self.form, Form::Free | Form::Scalar | Form::Optional(_) | Form::Cursor(_))
+        match &self.form {
+            Form::Cursor(cursor) => cursor.is_needed,
+            form => !matches!(form, Form::Free | Form::Scalar | Form::Optional(_)),
+        }
     }
 
     /// Calls `visit` on it, and on all that is inside it.
@@ -279,6 +286,8 @@ pub struct List {
     pub skips: bool,
     /// Whether JSON may have `null` for it, which then has no rows.
     pub or_null: bool,
+    /// Whether it needs a taken row wherever it stands, and so in each taken row of the list around it.
+    pub in_each: bool,
     /// The picks of each taken row, if its format always needs some.
     pub own_picks: usize,
 }

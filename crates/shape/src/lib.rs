@@ -43,6 +43,7 @@ mod describe;
 mod document;
 mod edition;
 mod error;
+mod freedom;
 mod future;
 mod head;
 pub mod json;
@@ -86,6 +87,7 @@ pub use self::edition::Edition;
 pub use self::error::{Fault, NewName, ShapeError, Spot, Unmet};
 #[doc(inline)]
 pub use self::escapes::Escapes;
+pub use self::freedom::{Freedom, Leeway, Use};
 pub use self::future::latest_day;
 pub use self::head::{Header, MAX_HELD_HEADERS, public_headers};
 #[doc(inline)]

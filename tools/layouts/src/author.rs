@@ -76,6 +76,9 @@ impl<'a> Author<'a> {
         }
         if layout.claim == Claim::Debts && layout.format.is_json() {
             author.point_at_kind();
+            if layout.has_outer_list() && layout.keeps_empty_sections {
+                author.say("free", "sum.empty".to_owned());
+            }
         }
         if layout.has_later_pages() {
             author.say("id", format!("owner={}", samples[0].id));
@@ -182,6 +185,10 @@ impl<'a> Author<'a> {
                     true => self.say("free", name.clone()),
                     false => return Err(format!("the author can't accept {name}: {text} {other_rows:?}")),
                 }
+            }
+            // Each slot is for a figure or a customer's text, and each choice that tells a kind was asked about.
+            Question::Difference { scope, variants } if scope == "freedom" => {
+                variants.iter().for_each(|it| self.say("harmless", it.name.clone()));
             }
             Question::Difference { scope, variants } => {
                 let is_personal = |it: &&Variant| {
@@ -300,6 +307,7 @@ impl<'a> Author<'a> {
             "end2" => Some(format!("fewer_than:{}", layout.sections.len() + 1)),
             "where" => first_with(&[&own.id]).or_else(|| first_with(&[&self.amount(own)])),
             "least" => Some("0".to_owned()),
+            "of" => first_with(&["heading"]),
             "total" => Some(if layout.has_totals { "Total" } else { "none" }.to_owned()),
             _ if topic.starts_with("list") => first_with(&["rows of one kind"]),
             _ => None,
@@ -322,16 +330,28 @@ impl<'a> Author<'a> {
             Some("place") => {
                 rows.iter().all(|row| entry(row).is_some_and(|it| it.flaws(layout).iter().all(is_tested)))
             }
-            Some("offset") => {
+            Some("offset" | "below_zero" | "above_zero") => {
                 let debts = || self.samples.iter().flat_map(|it| &it.entries).filter(|it| it.kind >= 2);
                 rows.iter().all(|row| {
                     debts().any(|it| row.replace("&nbsp;", "\u{a0}").replace("&#39;", "'") == self.amount(it))
                 })
             }
+            // A page has every section, however many that is.
             Some("later" | "fixed" | "cursor") => true,
-            Some("unread") => rows
-                .iter()
-                .all(|row| row.to_lowercase().contains("total") || entry(row).is_none_or(|it| it.kind < 2)),
+            Some("unread") => rows.iter().all(|row| {
+                let (figure, around) = row.split_once(" in: ").unwrap_or_default();
+                let entries = || self.samples.iter().flat_map(|it| &it.entries);
+                let digits = |text: &str| text.replace(|c: char| !c.is_ascii_digit(), "");
+                let is_memo = entries().any(|it| it.memo == figure);
+                let is_its =
+                    |it: &&Entry| !is_memo && digits(figure) == digits(&layout.money.digits(it.cents));
+                let own = entries().find(|it| around.contains(&it.id));
+                let mut owners =
+                    entries().filter(is_its).filter(|it| own.is_none_or(|own| own.id == it.id)).peekable();
+                around.to_lowercase().contains("total")
+                    || owners.peek().is_none()
+                    || owners.any(|it| it.kind < 2 || it.cents < 0)
+            }),
             _ => false,
         }
     }
@@ -339,6 +359,10 @@ impl<'a> Author<'a> {
     /// What follows `--hold`, if another value than the author's `own` would change what a field means.
     fn hold(&self, name: &str, own: Option<&str>, shared: Option<&str>) -> Option<String> {
         let layout = self.layout;
+        // The items of a list without fields are offers and payees.
+        if name.contains("item.") {
+            return None;
+        }
         let topic = name.rsplit('.').next()?.trim_end_matches(|c: char| c.is_ascii_digit());
         let as_it_is = Some(name.to_owned());
         match topic {

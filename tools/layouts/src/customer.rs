@@ -2,7 +2,7 @@
 
 use crate::{
     dice::Dice,
-    layout::{Claim, Column, Grouping, Layout, Void},
+    layout::{Claim, Column, Grouping, Layout, Paging, Void},
     spelling::Day,
 };
 
@@ -125,6 +125,13 @@ impl Customer {
         }
         samples.extend(SAMPLES[3..].iter().map(|&name| Self { name, ..Self::borrower(dice, layout) }));
         samples.truncate(count);
+        // A limit needs a list that fills a page, which shows where the bank cuts it.
+        if let ([_, _, _, .., last], Claim::Debts, Paging::Cut | Paging::Count) =
+            (&mut samples[..], layout.claim, layout.paging)
+        {
+            let debts = (0..2 * layout.page_size()).map(|it| Entry::plain(dice, 2 + it % 2));
+            last.entries.extend(debts);
+        }
         samples
     }
 

@@ -94,11 +94,14 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
         let [authors, seconds, borrowers] =
             customers.each_ref().map(|curls| Vec::from_iter(curls[at].iter().map(String::as_str)));
         stage.author(&format!("new -o r.json --constant=path --no-uploads {new}"), &authors).ok();
-        stage
-            .author(
-                "draft r.json -o template.json --free=rest",
-                &[draft, &authors, &["--next"], &seconds].concat(),
-            )
+        let draft = |answers: &str| {
+            let line = format!("draft r.json -o template.json --free=rest{answers}");
+            stage.author(&line, &[draft, &authors, &["--next"], &seconds].concat())
+        };
+        let asked = draft("").lines().remove(0)["questions"].take();
+        let freedoms = asked.as_array().into_iter().flatten().filter(|it| it["scope"] == "freedom");
+        let freedoms = freedoms.flat_map(|it| it["variants"].as_array().unwrap());
+        draft(&String::from_iter(freedoms.map(|it| format!(" --harmless={}", it["name"].as_str().unwrap()))))
             .ok();
         let text = fs::read_to_string(stage.cluster.path("template.json")).unwrap();
         let cookie = author.cookie.split_once('=').unwrap().1;

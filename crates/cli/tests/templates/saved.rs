@@ -456,7 +456,9 @@ fn a_key_that_is_held_to_be_missing_stays_so_though_a_sample_has_only_rows_with_
     let desk = Desk::new();
     desk.write("bob.json", &desk.read("bob.json").unwrap().replace(r#""no""#, r#""void": true, "no""#));
     desk.run(&format!("{DRAFT} -o t.json --hold accounts.void --free rest --keep void {CUSTOMERS}")).ok();
-    assert!(!desk.read("t.json").unwrap().contains("void"));
+    let request = desk.read("t.json").unwrap().parse::<Value>().unwrap()["requests"][0].take();
+    assert!(!request["json"].to_string().contains("void"));
+    assert_eq!(request["held"], json!(["/accounts/0/void"]));
 }
 
 #[test]
@@ -477,6 +479,10 @@ fn a_script_answers_about_an_outline_by_the_names_in_its_questions() {
     draft(&format!("--uncounted {name} --harmless {name}")).refused(2, "can't be both");
     draft(&format!("--uncounted {name} --harmless lone")).refused(1, "nothing is called lone");
     assert_eq!(draft(&format!("--uncounted {name}")).ok()["only_genuine"], json!([]));
+    assert_eq!(
+        desk.run("check t.json").ok()["freedoms"],
+        json!(["\"{text}\" in tr 2 > td > text", "\"{like funds}\" in tr 2 > td 3 > text"])
+    );
     desk.run("try t.json --response ann.csv").ok();
     desk.write("bob.csv", "Name,Kind,Sum\nBob,Loan,9000.00\n");
     assert_eq!(desk.run("try t.json --response bob.csv").json(1)["customers"][0]["reason"], "unmet");

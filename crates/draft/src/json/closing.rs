@@ -9,7 +9,11 @@ use super::{
     ANY, MAX_KEYS,
     tree::{Node, dotted},
 };
-use crate::{Beside, Result, interview::Interview};
+use crate::{
+    Beside, Error, Result,
+    interview::{Decision, Interview, shortened},
+    spelling,
+};
 
 const VALUE: &str = "{value}";
 pub const SKIP: &str = "{skip}";
@@ -30,6 +34,8 @@ pub struct Closer<'i, 'a> {
     lists: Value,
     /// The names of the described keys that all samples have.
     needed: Vec<String>,
+    /// The name of the free value that is being described, and whether the author has seen all of it.
+    shown: (String, bool),
     /// The pointer of each value that was free.
     pub described: Vec<String>,
     /// The names of the values that are held because all samples share them.
@@ -39,13 +45,21 @@ pub struct Closer<'i, 'a> {
 impl<'i, 'a> Closer<'i, 'a> {
     /// Closes the skeleton of `request` in place. `roots` has each customer's page.
     pub fn run(interview: &'i mut Interview<'a>, request: &mut Value, roots: &[Node]) -> Result<Self> {
-        if let Some(lists) = request.get_mut("lists") {
-            let renamed = lists.to_string().replace(&format!("/{ANY}"), &format!("/{VALUE}"));
-            *lists = renamed.parse().expect("a key's name changes no JSON");
+        for key in ["lists", "held"] {
+            if let Some(pointers) = request.get_mut(key) {
+                let renamed = pointers.to_string().replace(&format!("/{ANY}"), &format!("/{VALUE}"));
+                *pointers = renamed.parse().expect("a key's name changes no JSON");
+            }
         }
         let lists = request["lists"].clone();
-        let mut closer =
-            Self { interview, lists, needed: Vec::new(), described: Vec::new(), held: Vec::new() };
+        let mut closer = Self {
+            interview,
+            lists,
+            needed: Vec::new(),
+            shown: Default::default(),
+            described: Vec::new(),
+            held: Vec::new(),
+        };
         let roots = Vec::from_iter(roots.iter().enumerate());
         request["json"] = closer.close(&request["json"], ("", ""), &roots, false)?;
         if let Some([first, later @ ..]) = closer.needed.get(MAX_NEEDED..) {
@@ -66,6 +80,9 @@ impl<'i, 'a> Closer<'i, 'a> {
         Ok(match skeleton {
             _ if skeleton == ANY => {
                 self.described.push(at.to_owned());
+                // The question about it showed only the start of a long value.
+                let is_cut = |it: &(usize, &Node)| shortened(&it.1.to_string()) != it.1.to_string();
+                self.shown = (name.to_owned(), !seen.iter().any(is_cut));
                 self.describe(name, seen, may_lack)?
             }
             Value::Array(items) if self.lists.get(at).is_some() => {
@@ -97,7 +114,11 @@ impl<'i, 'a> Closer<'i, 'a> {
                     };
                     Ok((key.to_owned(), closed?))
                 };
-                members.iter().map(member).collect::<Result<Map<_, _>>>()?.into()
+                // A key that only rows have which don't count stays out.
+                let is_seen = |(key, value): &(&String, &Value)| {
+                    *value != ANY || key.starts_with('{') || seen.iter().any(|it| it.1.get(key).is_some())
+                };
+                members.iter().filter(is_seen).map(member).collect::<Result<Map<_, _>>>()?.into()
             }
             _ => skeleton.clone(),
         })
@@ -119,16 +140,10 @@ impl<'i, 'a> Closer<'i, 'a> {
                 .all(|(key, held)| node.get(key).map_or(held == ANY, |node| self.may_fit(held, node))),
             Value::String(text) if text.starts_with('{') => {
                 let field = self.interview.fields.get(text.trim_matches(['{', '}']));
-                let words = field.and_then(|field| field["take"].as_array());
-                let fits = |word: &str, text: &str| {
-                    word.strip_suffix('*').map_or(text == word, |it| text.starts_with(it))
+                let is_taken = |field| {
+                    node.text().is_some_and(|it| !spelling::fitting(field, true, &[it.to_owned()]).is_empty())
                 };
-                words.is_none_or(|words| {
-                    words
-                        .iter()
-                        .filter_map(Value::as_str)
-                        .any(|word| node.text().is_some_and(|it| fits(word, it)))
-                })
+                field.filter(|it| it.get("take").is_some()).is_none_or(is_taken)
             }
             Value::Array(items) if !items.is_empty() => true,
             _ => node.to_string().parse::<Value>().is_ok_and(|it| it == *skeleton),
@@ -156,13 +171,13 @@ impl<'i, 'a> Closer<'i, 'a> {
         let mut options = Vec::new();
         let literals = BTreeSet::from_iter(scalars.iter().map(|(_, node)| literal(node)));
         match Vec::from_iter(literals)[..] {
-            [] if !seen.is_empty() => {}
+            [] => {}
             ref held @ ([Some(_)] | [Some("false"), Some("null")] | [Some("null"), Some("true")])
                 if !is_freed =>
             {
                 options.extend(held.iter().flatten().map(|it| spelled(it)));
             }
-            _ => options.push(Value::from(VALUE)),
+            _ => options.push(self.scalar(name, &scalars)?),
         }
         if !lists.is_empty() {
             let items = inside(&lists, Node::children);
@@ -175,14 +190,37 @@ impl<'i, 'a> Closer<'i, 'a> {
         if !objects.is_empty() {
             options.push(self.describe_objects(name, &objects)?);
         }
-        if options == [VALUE] {
-            return Ok(VALUE.into());
+        if matches!(&options[..], [Value::String(_) | Value::Number(_)]) {
+            return Ok(options.remove(0));
         }
         let is_constant = matches!(&options[..], [only] if !only.is_object() && only.get(0).is_none());
         self.held.extend(is_constant.then(|| self.interview.full_name(name)));
         self.needed.extend((!may_lack).then(|| name.to_owned()));
         options.extend((may_lack || self.needed.len() > MAX_NEEDED).then(|| ABSENT.into()));
         Ok(if options.len() == 1 { options.remove(0) } else { json!({OR: options}) })
+    }
+
+    /// What stands for the strings and numbers that are `seen` inside a free value. The author is asked about them, unless
+    /// the question about that value has shown them.
+    fn scalar(&mut self, name: &str, seen: &Seen) -> Result<Value> {
+        if name == self.shown.0 || self.shown.1 && !self.interview.is_held(name) {
+            return Ok(VALUE.into());
+        }
+        let values = BTreeMap::from_iter(seen.iter().rev().map(|it| (it.0, Some(it.1.to_string()))));
+        let all = Vec::from_iter(seen.iter().map(|it| it.1.to_string()));
+        let held = all.first().filter(|own| all.iter().all(|it| it == *own)).cloned();
+        let beside =
+            Beside { name: name.to_owned(), values: values.into_values().collect(), other_rows: all, held };
+        Ok(match self.interview.decide(beside.clone())? {
+            Decision::Free => VALUE.into(),
+            Decision::Shared => spelled(&beside.held.unwrap_or_default()),
+            Decision::Given(text) if text.contains('|') || text.ends_with('*') => {
+                return Err(Error(format!(
+                    "{name} stands in a list without fields, so it can be held to only one text"
+                )));
+            }
+            Decision::Given(text) => text.into(),
+        })
     }
 
     fn describe_objects(&mut self, name: &str, objects: &Seen) -> Result<Value> {

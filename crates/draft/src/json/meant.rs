@@ -7,7 +7,7 @@ use std::{
 
 use serde_json::{Deserializer, Value};
 
-use super::{tree::Node, unread::Search};
+use super::tree::Node;
 use crate::{
     Beside, Kind, Pointer, Result,
     check::{Change, Meant, SPOILED, Samples, Spoil},
@@ -19,8 +19,6 @@ use crate::{
 pub struct Skeleton {
     /// The first customer's JSON, and where their page has it.
     pub root: (Node, Range<usize>),
-    /// The other customers' JSON.
-    pub others: Vec<Node>,
     /// Each field, with the steps that lead to it.
     pub fields: Vec<(Pointer, Vec<usize>)>,
     /// A list comes after those inside it.
@@ -80,25 +78,12 @@ impl Skeleton {
         })
     }
 
-    /// Asks about each field that is picked from a list which has no amount, and so says nothing about one.
-    fn review_ties(&self, interview: &mut Interview) -> Result<()> {
-        let amounts = Vec::from_iter(self.fields.iter().filter(|it| it.0.kind == Kind::Amount));
-        let Some((amount, _)) = amounts.first() else { return Ok(()) };
-        for (field, path) in self.fields.iter().filter(|it| it.0.kind.describes_amount()) {
-            let has_amount = |list: &List| amounts.iter().any(|it| it.1.starts_with(&list.path));
-            if self.lists_around(path).next().is_some() && !self.lists_around(path).any(has_amount) {
-                interview.doubt_tie(field, amount)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Asks about a row that could be picked, and that has the total of the others.
     fn review_totals(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
         for (field, _) in self.fields.iter().filter(|it| it.0.kind == Kind::Amount) {
             let of_customer = |customer: usize| {
-                let rows = samples.offered(customer, &field.name).filter_map(|offer| {
-                    let rest = samples.pages[customer].body.get(*offer.rows.last()?..)?;
+                let rows = samples.offered_anywhere(customer, &field.name).filter_map(|(body, offer)| {
+                    let rest = body.get(*offer.rows.last()?..)?;
                     let row: Value = Deserializer::from_slice(rest).into_iter().next()?.ok()?;
                     Some((row.to_string().replace(":", ": ").replace(",\"", ", \""), totals::amount(offer)))
                 });
@@ -112,22 +97,6 @@ impl Skeleton {
                 total,
                 "hold a value that tells them apart",
             )?;
-        }
-        Ok(())
-    }
-
-    /// Asks about the amounts that are like a limited one, and stand outside the rows of all limits.
-    fn review_unread(&self, interview: &mut Interview) -> Result<()> {
-        let capped = Vec::from_iter(self.fields.iter().filter(|it| interview.is_capped(&it.0.name)));
-        let ways = Vec::from_iter(capped.iter().map(|(_, path)| (&self.root.0, &path[..])));
-        for (field, path) in capped {
-            let mut search = Search::new(self, path);
-            [&self.root.0]
-                .into_iter()
-                .chain(&self.others)
-                .for_each(|root| search.add(("page", root), &ways, 0));
-            let remedy = "point at one of them with a second amount, and give that a limit too";
-            interview.doubt_unread(&field.name, field.text.clone(), search.found, remedy)?;
         }
         Ok(())
     }
@@ -156,9 +125,7 @@ impl Meant for Skeleton {
                 None => {}
             }
         }
-        self.review_totals(interview, samples)?;
-        self.review_unread(interview)?;
-        self.review_ties(interview)
+        self.review_totals(interview, samples)
     }
 
     fn spoils(&self) -> Vec<Spoil> {

@@ -3,7 +3,6 @@
 pub mod closing;
 pub mod meant;
 pub mod tree;
-mod unread;
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
@@ -82,17 +81,21 @@ fn skeleton(
     if fields.is_empty() {
         return Err(Error("point at a value of the JSON that has the cursor".to_owned()));
     }
-    let meant = Skeleton {
-        root: (roots[0].clone(), span),
-        others: roots[1..].iter().copied().cloned().collect(),
-        fields,
-        lists: Vec::new(),
+    let meant = Skeleton { root: (roots[0].clone(), span), fields, lists: Vec::new(), held: Vec::new() };
+    let mut drafter = Drafter {
+        interview,
+        lists: Map::new(),
+        loose: Vec::new(),
+        rows: Vec::new(),
         held: Vec::new(),
+        meant,
     };
-    let mut drafter = Drafter { interview, lists: Map::new(), loose: Vec::new(), meant };
     let mut keys = json!({"json": drafter.value(&Place { nodes, ..Place::default() }, marks)?});
     if !drafter.lists.is_empty() {
         keys["lists"] = drafter.lists.into();
+    }
+    if !drafter.held.is_empty() {
+        keys["held"] = drafter.held.into();
     }
     Ok((keys, drafter.meant))
 }
@@ -184,6 +187,10 @@ struct Drafter<'i, 'a> {
     lists: Map<String, Value>,
     /// The fields so far that no finished list has.
     loose: Vec<String>,
+    /// The steps to each row that is being drafted, the outermost first.
+    rows: Vec<Vec<usize>>,
+    /// The request's `held`.
+    held: Vec<String>,
     meant: Skeleton,
 }
 
@@ -253,7 +260,10 @@ impl Drafter<'_, '_> {
             |row: &&Node| own.members().iter().filter(|(key, it)| row.get(key) == Some(it)).count();
         rows.nodes[1..].iter_mut().for_each(|rows| rows.sort_by_cached_key(|row| Reverse(nearness(row))));
         let outside = self.loose.len();
+        self.rows.push(rows.path.clone());
         let row = self.value(&rows, &under(marks, position))?;
+        self.rows.pop();
+        let is_added_outside = self.is_added_outside(place, &self.loose[outside..].to_vec())?;
         let fields = Vec::from_iter(self.loose[outside..].iter().map(String::as_str));
         let of_all = Vec::from_iter(
             self.meant.lists.iter().filter(|it| it.take == "all" && it.path.starts_with(&place.path)),
@@ -263,6 +273,7 @@ impl Drafter<'_, '_> {
             self.meant.fields.iter().find(|(field, path)| field.kind == Kind::Amount && levels(path) > 0);
         let mut list = match capped {
             Some((field, path)) => self.interview.taking_around(&fields, &field.name, levels(path)),
+            None if is_added_outside => json!({"take": "one"}),
             None => self.interview.taking(&fields, &self.interview.old.list_at(&place.pointer).clone())?,
         };
         // Days may be added up. Accounts may differ in their currency or their holder, so that takes the author's word.
@@ -281,6 +292,27 @@ impl Drafter<'_, '_> {
         self.meant.lists.push(List { path: place.path.clone(), take, doubt });
         self.lists.insert(place.pointer.clone(), list);
         Ok(row)
+    }
+
+    /// Whether a total over one of the `fields` of the list at `place` adds the rows of a list around that. The author is
+    /// asked if such a row has an id, since an account's balances of two days are the same money.
+    fn is_added_outside(&mut self, place: &Place, fields: &[String]) -> Result<bool> {
+        let Some(sum) = fields.iter().find(|it| self.interview.is_summed(it)) else { return Ok(false) };
+        let row = self.rows.last();
+        let is_outer_id = |(field, path): &&(Pointer, Vec<usize>)| {
+            let is_in_row = row.is_some_and(|row| path.starts_with(row)) && !path.starts_with(&place.path);
+            field.kind == Kind::Id && is_in_row && !self.interview.repeated.contains(&field.name)
+        };
+        let Some((id, _)) = self.meant.fields.iter().find(is_outer_id) else { return Ok(false) };
+        let text = format!(
+            "{sum} stands in the list {}, inside a row with {}. What does its total add up?",
+            place.name, id.name
+        );
+        let options = vec![
+            format!("one amount for each {}, as with the balances of accounts", id.name),
+            format!("several amounts of one {}, as with the payments into an account", id.name),
+        ];
+        Ok(self.interview.choose(format!("{sum}.adds"), text, options)? != Some(1))
     }
 
     fn has_total(&self) -> bool {
@@ -427,7 +459,7 @@ impl Drafter<'_, '_> {
             held: own.map_or(Some("missing".to_owned()), |own| is_shared(own).then(|| own.to_string())),
         };
         let parsed = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
-        Ok(match self.interview.decide(beside)? {
+        let value = match self.interview.decide(beside)? {
             Decision::Free => Some(ANY.into()),
             Decision::Shared if is_flag && !is_ended && own.is_some() => {
                 return Err(Error(format!(
@@ -441,6 +473,13 @@ impl Drafter<'_, '_> {
                 None if matches!(own, Some(Node::Text(_))) => text.into(),
                 None => parsed(&text),
             }),
-        })
+        };
+        let is_held = self.interview.is_held(&place.name);
+        self.interview.has_held |= is_held;
+        // A text or a number is a constant by itself. All else would only describe the page.
+        if is_held && !is_flag && !value.as_ref().is_some_and(|it| it.is_string() || it.is_number()) {
+            self.held.push(place.pointer.clone());
+        }
+        Ok(value)
     }
 }

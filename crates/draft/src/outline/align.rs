@@ -7,7 +7,7 @@ use blindnotary_shape::outline::sample::Node;
 use super::{
     Mark,
     rows::{self, Stretch},
-    run::{Run, attribute, classes, label},
+    run::{Run, Tellings, attribute, classes, label},
 };
 use crate::{Result, interview::Interview};
 
@@ -22,7 +22,18 @@ pub enum Part<'n> {
     /// Rows in any order, by their kinds.
     Rows(Vec<Group<'n>>),
     /// Rows that are each a heading and what stands under it. The first may lack its heading.
-    Sections { headings: Group<'n>, bare: Vec<Run<'n>>, bodies: Group<'n>, whole: Vec<Run<'n>> },
+    Sections(Sections<'n>),
+}
+
+pub struct Sections<'n> {
+    pub headings: Group<'n>,
+    /// The empty headings.
+    pub bare: Vec<Run<'n>>,
+    pub bodies: Group<'n>,
+    /// The one that the author points into is first.
+    pub whole: Vec<Run<'n>>,
+    /// The headings that follow a row, and could as well be notes on that.
+    pub doubtful: Vec<Run<'n>>,
 }
 
 /// Some runs, and their aligned parts.
@@ -47,8 +58,7 @@ type Column<'n> = Vec<(usize, Item<'n>)>;
 pub struct Aligner<'i, 'a, 'p> {
     pub interview: &'i mut Interview<'a>,
     pub marks: &'i [Mark<'p>],
-    /// The rows after which, as the author says, no others count. Each is a page's index and an offset.
-    pub headings: &'i BTreeSet<(usize, usize)>,
+    pub told: &'i Tellings,
     /// How many elements stand around the place.
     pub depth: usize,
     /// Whether it is in a row that has a field.
@@ -57,7 +67,7 @@ pub struct Aligner<'i, 'a, 'p> {
 
 impl Aligner<'_, '_, '_> {
     pub fn parts<'n>(&mut self, runs: &[Run<'n>]) -> Result<Vec<Part<'n>>> {
-        let mut classes = classes(runs, self.headings);
+        let mut classes = classes(runs, self.told);
         let stretches = rows::find(self, runs, &mut classes)?;
         let mut columns: Vec<Column> = Vec::new();
         let mut order = Vec::from_iter(0..runs.len());
@@ -141,7 +151,11 @@ impl Aligner<'_, '_, '_> {
                 Ok(Part::Rows(kinds.map(|rows| self.rows(rows)).collect::<Result<_>>()?))
             }
             Stretch::Sections { row, opener } => {
-                let mut sections = rows::sections(&own, &classes, row, opener);
+                let mut sections = rows::sections(&own, &classes, (row, opener), self.told);
+                let is_first = |whole: &Run| own.iter().any(|it| (it.page, it.at) == (whole.page, whole.at));
+                let later = sections.iter().filter(|it| opener != Some(row) && !is_first(&it.0));
+                let mut doubtful = Vec::from_iter(later.map(|&(whole, len)| whole.part(0..len)));
+                doubtful.retain(|it| !rows::is_heading(it.nodes, opener.is_some()));
                 sections.sort_by_key(|(whole, _)| !self.is_marked(*whole));
                 let whole = Vec::from_iter(sections.iter().map(|it| it.0));
                 let bodies = sections.iter().map(|&(whole, len)| whole.part(len..whole.nodes.len()));
@@ -151,7 +165,7 @@ impl Aligner<'_, '_, '_> {
                 let was_in_row = std::mem::replace(&mut self.is_in_row, true);
                 let headings = self.group(headings)?;
                 self.is_in_row = was_in_row;
-                Ok(Part::Sections { headings, bare, bodies, whole })
+                Ok(Part::Sections(Sections { headings, bare, bodies, whole, doubtful }))
             }
         }
     }

@@ -5,7 +5,7 @@ use serde::Serialize;
 use crate::{Error, Question, Result, interview::Interview};
 
 /// How many variants of one place a question shows.
-const MAX_VARIANTS: usize = 8;
+pub const MAX_VARIANTS: usize = 8;
 /// The most letters of a variant that its name has.
 const MAX_STEM: usize = 16;
 
@@ -33,6 +33,8 @@ pub enum Scope {
     Section,
     /// The row that has it.
     Row,
+    /// Each variant is a freedom of the outline. The draft does without it, and asks about what it took.
+    Freedom,
 }
 
 /// A place in which the samples differ, or which only one of them has.
@@ -89,7 +91,13 @@ pub fn name(place: &str, wording: &str) -> String {
 impl Interview<'_> {
     /// The author's answer about a `variant`.
     pub(super) fn answer_for(&mut self, variant: &Variant) -> Result<Option<Answer>> {
-        match self.difference(&variant.name) {
+        let answer = self.difference(&variant.name);
+        // The tags around a customer's words are still the bank's.
+        let tags =
+            || variant.text.split('<').skip(1).filter_map(|it| it.split_inclusive('>').next()).collect();
+        self.approved
+            .extend(answer.map(|it| if it == Answer::Personal { tags() } else { variant.text.clone() }));
+        match answer {
             Some(Answer::Harmless | Answer::Personal) if variant.lacks_field => Err(Error(format!(
                 "{} lacks a field, or has one that can't be read, so it can only be uncounted. If it is an amount below \
                  zero, give that spelling, as in --set 'FIELD.negative=(1,234.56)'",

@@ -10,6 +10,8 @@ const WIDTH: usize = 110;
 pub enum Standing {
     Counts,
     Uncounted,
+    /// No later row counts either.
+    Ends,
     /// The samples have it in just the rows that another variant keeps from counting. Any other row with it is an edit.
     Unknown,
 }
@@ -19,9 +21,15 @@ pub enum Standing {
 pub struct Forms {
     /// As a row that counts may have it.
     pub counted: String,
-    /// As any row may have it, with slots for its fields.
+    /// As any row may have it that lets later ones count, with slots for its fields.
     pub loose: String,
-    /// Likewise, but each has something that keeps its row from counting.
+    /// As any row at all may have it, with slots for its fields.
+    pub after: String,
+    /// Like `after`, but each has something that keeps later rows from counting.
+    pub ending: Vec<String>,
+    /// Whether it has no other forms than those.
+    pub always_ends: bool,
+    /// Like `loose`, but each has something that keeps its row from counting.
     pub uncounted: Vec<String>,
     /// Its fields, other than those in its lists.
     pub fields: BTreeSet<String>,
@@ -35,19 +43,26 @@ pub struct Forms {
 
 impl Forms {
     pub fn constant(text: &str) -> Self {
-        Self { counted: text.to_owned(), loose: text.to_owned(), ..Self::default() }
+        let [counted, loose, after] = [text; 3].map(str::to_owned);
+        Self { counted, loose, after, ..Self::default() }
     }
 
     /// The `parts`, as `join` puts one form of each together.
     pub fn joined(parts: &[Self], join: impl Fn(&[&str]) -> String) -> Self {
-        let loose = Vec::from_iter(parts.iter().map(|it| it.loose.as_str()));
-        let with = |index: usize, form: &str| join(&[&loose[..index], &[form], &loose[index + 1..]].concat());
-        let uncounted =
-            parts.iter().enumerate().flat_map(|(index, it)| it.uncounted.iter().map(move |it| (index, it)));
+        let all = |form: fn(&Self) -> &str| Vec::from_iter(parts.iter().map(form));
+        let (loose, after) = (all(|it| &it.loose), all(|it| &it.after));
+        let among = |others: &[&str], forms: fn(&Self) -> &Vec<String>| {
+            let own = parts.iter().enumerate().flat_map(|(at, it)| forms(it).iter().map(move |it| (at, it)));
+            own.map(|(at, form)| join(&[&others[..at], &[form], &others[at + 1..]].concat())).collect()
+        };
+        let always_ends = parts.iter().any(|it| it.always_ends);
         Self {
-            counted: join(&Vec::from_iter(parts.iter().map(|it| it.counted.as_str()))),
+            counted: join(&all(|it| &it.counted)),
             loose: join(&loose),
-            uncounted: uncounted.map(|(index, form)| with(index, form)).collect(),
+            after: join(&after),
+            ending: among(&after, |it| &it.ending),
+            always_ends,
+            uncounted: if always_ends { Vec::new() } else { among(&loose, |it| &it.uncounted) },
             fields: parts.iter().flat_map(|it| it.fields.clone()).collect(),
             has_list: parts.iter().any(|it| it.has_list),
             never_counts: parts.iter().any(|it| it.never_counts),
@@ -57,14 +72,18 @@ impl Forms {
 
     /// One of the `options`. `join` writes a choice.
     pub fn choice(options: &[(Self, Standing)], join: impl Fn(&[&str]) -> String) -> Self {
-        let counting =
-            || options.iter().filter(|it| it.1 == Standing::Counts && !it.0.never_counts).map(|it| &it.0);
+        let (ends, others): (Vec<_>, Vec<_>) = options.iter().partition(|it| it.0.ends(it.1));
+        let counting = || others.iter().filter(|it| it.0.counts(it.1)).map(|it| &it.0);
         let barred =
-            Vec::from_iter(options.iter().filter(|it| it.0.is_barred(it.1)).map(|it| it.0.loose.as_str()));
-        let barred = (!barred.is_empty()).then(|| join(&barred));
+            Vec::from_iter(others.iter().filter(|it| it.0.is_barred(it.1)).map(|it| it.0.loose.as_str()));
+        let ends = Vec::from_iter(ends.iter().map(|it| it.0.after.as_str()));
+        let [barred, ends] = [barred, ends].map(|all| (!all.is_empty()).then(|| join(&all)));
         Self {
             counted: join(&Vec::from_iter(counting().map(|it| it.counted.as_str()))),
-            loose: join(&Vec::from_iter(options.iter().map(|it| it.0.loose.as_str()))),
+            loose: join(&Vec::from_iter(others.iter().map(|it| it.0.loose.as_str()))),
+            after: join(&Vec::from_iter(options.iter().map(|it| it.0.after.as_str()))),
+            ending: ends.into_iter().chain(others.iter().flat_map(|it| it.0.ending.clone())).collect(),
+            always_ends: others.is_empty(),
             uncounted: barred.into_iter().chain(counting().flat_map(|it| it.uncounted.clone())).collect(),
             fields: counting().flat_map(|it| it.fields.clone()).collect(),
             has_list: counting().any(|it| it.has_list),
@@ -73,13 +92,25 @@ impl Forms {
         }
     }
 
+    pub fn counts(&self, standing: Standing) -> bool {
+        standing == Standing::Counts && !self.never_counts
+    }
+
+    pub fn ends(&self, standing: Standing) -> bool {
+        standing == Standing::Ends || self.always_ends
+    }
+
     pub fn is_barred(&self, standing: Standing) -> bool {
         standing == Standing::Uncounted || standing == Standing::Counts && self.never_counts
     }
 
     /// Each kind of row that it is.
     pub fn kinds(&self) -> impl Iterator<Item = &str> {
-        [&self.counted].into_iter().chain(&self.uncounted).map(String::as_str)
+        Some(&self.counted)
+            .filter(|_| !self.never_counts)
+            .into_iter()
+            .chain(&self.uncounted)
+            .map(String::as_str)
     }
 }
 
@@ -122,6 +153,11 @@ pub fn group(marker: &str, branches: &[&str]) -> String {
             Vec::from_iter(branches.into_iter().map(indented)).join("\n{or}\n")
         ),
     }
+}
+
+/// Several kinds of row in the place of one.
+pub fn kinds(options: &[&str]) -> String {
+    distinct(options).join("\n{or}\n")
 }
 
 /// One of some texts or elements, of which one may be empty.

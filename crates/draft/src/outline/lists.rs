@@ -1,13 +1,16 @@
 //! Writing an outline's lists: rows without fields, rows that count, and sections of those.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde_json::json;
 
 use super::{
-    align::Group,
+    align::{Group, Sections},
     difference::Scope,
     forms::{self, Forms, Standing},
     run::Run,
-    write::{Place, Writer, step},
+    ties::Site,
+    write::{Place, Writer, starts, step},
 };
 use crate::{Kind, Result, check::unread};
 
@@ -21,22 +24,28 @@ impl Writer<'_, '_, '_> {
             let answer = self.interview.answer_for(&variant)?;
             let is_usual =
                 self.customers.iter().all(|&it| runs.iter().any(|run| self.customers[run.page] == it));
-            let starts = Vec::from_iter(runs.iter().map(|it| (it.page, it.at)));
-            let counts = self.settle(&mut variant, (answer, is_usual), &starts, place);
+            let counts = self.settle(&mut variant, (answer, is_usual), &starts(runs), place)?;
             let rows = if place.scope == Scope::Page { runs } else { place.rows };
             let own = Place { rows, shown: if is_usual { place.shown } else { own.shown }, ..own };
+            let known = self.sites.len();
             options.push((self.part(&parts[0], &own.step(&wording))?, counts));
+            self.sites.truncate(known);
             variants.push(variant);
         }
         self.interview.ask_about(&place.path, place.scope, variants);
         let list = Forms::choice(&options, |kinds| forms::group("rows", kinds));
-        let barred = options.iter().flat_map(|(it, standing)| {
+        let barred = options.iter().filter(|it| !it.0.ends(it.1)).flat_map(|(it, standing)| {
             if it.is_barred(*standing) { vec![it.loose.clone()] } else { it.uncounted.clone() }
         });
+        let ending = options
+            .iter()
+            .flat_map(|it| if it.0.ends(it.1) { vec![it.0.after.clone()] } else { it.0.ending.clone() });
         Ok(Forms {
             never_counts: false,
+            always_ends: false,
             marks_account: false,
             uncounted: barred.map(|row| forms::in_turn(&[&list.loose, &row, &list.loose])).collect(),
+            ending: ending.map(|row| forms::in_turn(&[&list.after, &row, &list.after])).collect(),
             ..list
         })
     }
@@ -46,35 +55,27 @@ impl Writer<'_, '_, '_> {
         Group { runs, parts }: &Group<'n>,
         place: &Place<'_, 'n>,
     ) -> Result<Forms> {
-        let takes_all = self.marks_in(runs[0]).any(|mark| self.interview.is_capped(&mark.pointer.name));
-        let inner = Place {
-            scope: Scope::Row,
-            rows: runs,
-            takes_all,
-            is_in_group: true,
-            shown: None,
-            ..place.clone()
-        };
-        let mut row = self.part(&parts[0], &inner.step(&step(&parts[0])))?;
-        if !takes_all {
-            self.keep_totals_out(&mut row)?;
-        }
-        self.list(&row, runs, place)
+        let inner = self.inside(Scope::Row, runs, place).step(&step(&parts[0]));
+        self.list(runs, place, |writer| writer.part(&parts[0], &inner))
+    }
+
+    /// The place in some `rows` with fields, which stand at `place`.
+    fn inside<'r, 'n>(&self, scope: Scope, rows: &'r [Run<'n>], place: &Place<'r, 'n>) -> Place<'r, 'n> {
+        let takes_all = self.marks_in(rows[0]).any(|mark| self.interview.is_capped(&mark.pointer.name));
+        Place { scope, rows, takes_all, is_in_group: true, shown: None, doubtful: &[], ..place.clone() }
     }
 
     /// Asks what tells an account from a total, if a `row` may have only free text beside its amount.
     fn keep_totals_out(&mut self, row: &mut Forms) -> Result<()> {
-        let Some(field) = row
-            .fields
-            .first()
-            .filter(|it| row.fields.len() == 1 && self.interview.fields[*it]["type"] == "amount")
-        else {
-            return Ok(());
-        };
+        let of_type =
+            |name: &String, types: &[&str]| types.iter().any(|it| self.interview.fields[name]["type"] == *it);
+        let Some(field) = row.fields.iter().find(|it| of_type(it, &["amount"])) else { return Ok(()) };
+        let marks_account =
+            row.marks_account || row.fields.iter().any(|it| of_type(it, &["id", "word", "date"]));
         let texts =
             String::from_iter(row.counted.split('<').map(|it| it.split_once('>').map_or(it, |it| it.1)));
         let question = format!("{field}.total");
-        if (row.marks_account || !texts.contains("{text}")) && self.interview.setting(&question).is_none() {
+        if (marks_account || !texts.contains("{text")) && self.interview.setting(&question).is_none() {
             return Ok(());
         }
         let text = format!(
@@ -87,20 +88,120 @@ impl Writer<'_, '_, '_> {
         let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
         if let Some(words) = self.interview.answer(question, text, choices.into()).filter(|&it| it != "none")
         {
-            row.counted = row.counted.replace("{text}", &format!("{{text but {words}}}"));
+            let counted = row.counted.replace("{text but ", &format!("{{text but {words}|"));
+            row.counted = counted.replace("{text}", &format!("{{text but {words}}}"));
         }
         Ok(())
     }
 
-    /// The list of these `runs`, which are written as `row`. It has a name if they have fields of their own.
-    fn list(&mut self, row: &Forms, runs: &[Run], place: &Place) -> Result<Forms> {
+    /// The list of these `runs`, of which `write` gives one.
+    fn list(
+        &mut self,
+        runs: &[Run],
+        place: &Place,
+        write: impl Fn(&mut Self) -> Result<Forms>,
+    ) -> Result<Forms> {
+        let outer = std::mem::take(&mut self.sites);
+        let mut row = write(self)?;
+        let title = std::mem::replace(&mut self.sites, outer).into_iter().find(|it| it.key.ends_with("text"));
+        let takes_all = self.marks_in(runs[0]).any(|mark| self.interview.is_capped(&mark.pointer.name));
+        if !takes_all {
+            self.keep_totals_out(&mut row)?;
+        }
+        let mut kinds = Vec::from_iter(row.kinds());
+        if row.never_counts && !row.always_ends {
+            kinds = vec![&row.loose];
+        }
+        let mut counted = forms::group(&self.declare(&row, runs, place)?, &kinds);
+        if takes_all && row.fields.is_empty() && !row.never_counts {
+            let mut sections = Vec::new();
+            for option in self.usual_titles(title.as_ref(), runs) {
+                let pin = title.iter().map(|it| (it.key.clone(), option));
+                sections.push((option, self.pinned(pin, &write)?.counted));
+            }
+            counted = self.with_required(&counted, &sections, (title.as_ref(), runs)).unwrap_or(counted);
+        }
+        let after = forms::group("rows", &[&row.after]);
+        let endings = Vec::from_iter(row.ending.iter().map(String::as_str));
+        let rest = (!endings.is_empty()).then(|| forms::in_turn(&[&forms::either(&endings), &after]));
+        // Only the outermost list knows all the rows that follow.
+        if let Some(rest) = rest.as_ref().filter(|_| place.scope == Scope::Page) {
+            counted = forms::in_turn(&[&counted, &forms::group("maybe", &[rest])]);
+        }
+        let ending = rest.filter(|_| place.scope != Scope::Page).map(|it| forms::in_turn(&[&after, &it]));
+        let loose = if row.always_ends { String::new() } else { forms::group("rows", &[&row.loose]) };
+        Ok(Forms {
+            counted,
+            loose,
+            after,
+            ending: Vec::from_iter(ending),
+            has_list: true,
+            ..Forms::default()
+        })
+    }
+
+    /// For each page, the option of the `title` in each of its `sections`, in order. Those that don't count have none.
+    fn titles(&self, title: Option<&Site>, sections: &[Run]) -> Vec<Vec<Option<usize>>> {
+        let option = |run: &Run| {
+            let is_barred = self.barred[0].iter().any(|it| it.contains(&(run.page, run.at)));
+            title.map_or(Some(0), |it| it.option(*run)).filter(|_| !is_barred)
+        };
+        let of_page = |page: usize| {
+            BTreeMap::from_iter(sections.iter().filter(|it| it.page == page).map(|it| (it.at, option(it))))
+        };
+        (0..self.customers.len()).map(|page| of_page(page).into_values().collect()).collect()
+    }
+
+    /// The options of the `title` that every page has among its `sections`, in the first page's order.
+    fn usual_titles(&self, title: Option<&Site>, sections: &[Run]) -> Vec<usize> {
+        let (pages, mut seen) = (self.titles(title, sections), BTreeSet::new());
+        let is_usual =
+            |option: &usize| pages.iter().all(|it| it.contains(&Some(*option))) && seen.insert(*option);
+        pages[0].iter().flatten().copied().filter(is_usual).collect()
+    }
+
+    /// The `required` sections in turn, with a `list` of any others wherever a sample has one. There is nothing if the
+    /// samples have them in different orders.
+    fn with_required(
+        &self,
+        list: &str,
+        required: &[(usize, String)],
+        (title, sections): (Option<&Site>, &[Run]),
+    ) -> Option<String> {
+        let mut has_others = vec![false; required.len() + 1];
+        for page in self.titles(title, sections) {
+            let mut passed = 0;
+            for option in page {
+                let is_next = required.get(passed).is_some_and(|it| Some(it.0) == option);
+                has_others[passed] |= !is_next;
+                passed += usize::from(is_next);
+            }
+            (passed == required.len()).then_some(())?;
+        }
+        let sections = required.iter().map(|it| match it.1.contains("\n{or}") {
+            true => forms::group("either", &[&it.1]),
+            false => it.1.clone(),
+        });
+        let parts = has_others.iter().zip(sections.chain([String::new()]));
+        let parts = Vec::from_iter(
+            parts.flat_map(|(&has_others, it)| [if has_others { list } else { "" }.to_owned(), it]),
+        );
+        (!required.is_empty()).then(|| forms::in_turn(&Vec::from_iter(parts.iter().map(String::as_str))))
+    }
+
+    /// The marker of the list of these `runs`, which are written as `row`. It has a name if they have fields of their own.
+    fn declare(&mut self, row: &Forms, runs: &[Run], place: &Place) -> Result<String> {
         let mut own =
             Vec::from_iter(self.marks.iter().map(|it| it.pointer).filter(|it| row.fields.contains(&it.name)));
         own.sort_by_key(|it| it.kind != Kind::Amount);
         let fields = Vec::from_iter(own.iter().map(|it| it.name.as_str()));
         let mut marker = "rows".to_owned();
         if row.never_counts {
-            return Err(unread(self.marks_in(runs[0]).next().map_or("a field", |it| &it.pointer.name)));
+            return if row.has_list {
+                Ok(marker)
+            } else {
+                Err(unread(self.marks_in(runs[0]).next().map_or("a field", |it| &it.pointer.name)))
+            };
         }
         if let Some(&first) = fields.first() {
             let capped = self
@@ -130,57 +231,47 @@ impl Writer<'_, '_, '_> {
                 );
             }
             self.lists.insert(first.to_owned(), list);
-            self.rows.extend(runs.iter().map(|it| (it.page, it.read())));
+            self.rows.extend(runs.iter().map(|it| ((it.page, it.at), it.read())));
             marker = format!("rows {first}");
         }
-        Ok(Forms {
-            counted: forms::group(&marker, &Vec::from_iter(row.kinds())),
-            loose: forms::group("rows", &[&row.loose]),
-            has_list: true,
-            ..Forms::default()
-        })
+        Ok(marker)
     }
 
-    pub fn sections<'n>(
-        &mut self,
-        (headings, bare): (&Group<'n>, &[Run<'n>]),
-        bodies: &Group<'n>,
-        whole: &[Run<'n>],
-        place: &Place<'_, 'n>,
-    ) -> Result<Forms> {
-        let inner =
-            Place { scope: Scope::Section, rows: whole, is_in_group: true, shown: None, ..place.clone() };
-        let body = self.sequence(&bodies.parts, &inner)?;
+    pub fn sections<'n>(&mut self, sections: &Sections<'n>, place: &Place<'_, 'n>) -> Result<Forms> {
+        let Sections { headings, bare, bodies, whole, doubtful } = sections;
+        let inner = self.inside(Scope::Section, whole, place);
+        let above = Place { doubtful, ..inner.clone() };
         let mut groups = vec![headings.runs.clone()];
         groups.extend((!bare.is_empty()).then(|| bare.to_vec()));
         let is_bare_first = bare.first().is_some_and(|it| (it.page, it.at) == (whole[0].page, whole[0].at));
         groups.rotate_left(usize::from(is_bare_first));
-        let (variant, own) = self.branch(&headings.runs, "heading", &inner)?;
+        let start = if self.marks_in(headings.runs[0]).next().is_some() { "row" } else { "heading" };
+        let (variant, own) = self.branch(&headings.runs, start, &above)?;
         let mut variants = vec![variant];
         variants.extend(bare.first().map(|_| self.variant(bare, ("", String::new()), &inner)));
         variants.rotate_left(usize::from(is_bare_first));
-        let heading =
-            self.sequence(&headings.parts, &if bare.is_empty() { &inner } else { &own }.step("heading"))?;
-        let mut counts = self.decide(&groups, variants, &vec![Forms::default(); groups.len()], &inner)?;
+        let mut counts = self.decide(&groups, variants, &vec![Forms::default(); groups.len()], &above)?;
         counts.rotate_left(usize::from(is_bare_first));
 
-        let section = Forms::joined(&[heading, body.clone()], forms::in_turn);
-        let later = if counts[0] == Standing::Counts && !section.never_counts {
-            self.list(&section, whole, place)?
-        } else {
-            Forms::constant(&forms::group("rows", &[&section.loose]))
-        };
-        let first = match counts.get(1) {
-            None => Forms::default(),
-            Some(&counts) => Forms {
-                counted: forms::group(
-                    "maybe",
-                    &if counts == Standing::Counts { body.kinds().collect() } else { vec![&*body.loose] },
-                ),
-                loose: forms::group("maybe", &[&body.loose]),
-                has_list: true,
-                ..Forms::default()
-            },
+        let later = self.list(whole, place, |writer| {
+            let heading =
+                writer.sequence(&headings.parts, &if bare.is_empty() { &above } else { &own }.step(start))?;
+            let heading = Forms::choice(&[(heading, counts[0])], |it| it.concat());
+            Ok(Forms::joined(&[heading, writer.sequence(&bodies.parts, &inner)?], forms::in_turn))
+        })?;
+        let Some(&counts) = counts.get(1) else { return Ok(later) };
+        let known = self.sites.len();
+        let body = self.sequence(&bodies.parts, &inner)?;
+        self.sites.truncate(known);
+        let first = Forms {
+            counted: forms::group(
+                "maybe",
+                &if counts == Standing::Counts { body.kinds().collect() } else { vec![&*body.loose] },
+            ),
+            loose: forms::group("maybe", &[&body.loose]),
+            after: forms::group("maybe", &[&body.after]),
+            has_list: true,
+            ..Forms::default()
         };
         Ok(Forms::joined(&[first, later], forms::in_turn))
     }

@@ -1,52 +1,181 @@
-//! What the author of an outline meant: a total doesn't count, and a limit misses nothing.
+//! What the author of an outline meant: each answer holds, a total doesn't count, and a limit misses nothing.
 
-use super::token::plain;
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindnotary_shape::{Freedom, Leeway, Use, outline::sample::Node};
+
+use super::{
+    figures::may_have_amount,
+    rulings::{self, Ruling},
+    run::{Run, texts},
+    token::plain,
+};
 use crate::{
-    Kind, Pointer, Result,
+    Beside, Kind, Pointer, Result,
     check::{Meant, Samples, Spoil},
     interview::Interview,
-    totals,
+    totals::{self, without_figures},
+    unread::{Figure, Unread},
 };
 
 pub struct Outlined {
     pub fields: Vec<Pointer>,
-    /// What each row with fields says, after its page's index.
-    pub rows: Vec<(usize, String)>,
-    /// The amounts outside the rows that count.
-    pub unread: Vec<String>,
+    /// The names of those that say something of an account or a payment.
+    pub of_rows: Vec<String>,
+    /// Each page's markup, its tree and its customer.
+    pub pages: Vec<Vec<u8>>,
+    pub trees: Vec<Vec<Node>>,
+    pub customers: Vec<usize>,
+    /// What each row with fields says, after its page's index and its offset.
+    pub rows: BTreeMap<(usize, usize), String>,
+    /// Where the samples have the texts and tags with fields, in rows that count or not.
+    pub fields_at: BTreeSet<(usize, usize)>,
+    pub rulings: Vec<Ruling>,
+    /// Those that the outline has.
+    pub words: BTreeSet<String>,
     /// What was decided about a script's JSON.
     pub script: Option<Box<dyn Meant>>,
 }
 
+impl Outlined {
+    /// The elements around this offset of a page, the outermost first, and any text there.
+    fn lineage(&self, page: usize, offset: usize) -> impl Iterator<Item = &Node> {
+        let find = move |nodes| <[Node]>::iter(nodes).find(|it| it.span.contains(&offset));
+        std::iter::successors(find(&self.trees[page]), move |it| find(&it.children))
+    }
+
+    /// The text or the `attribute` that a freedom takes, with its secrets veiled.
+    pub fn written_at(&self, used: &Use, attribute: Option<&str>) -> &str {
+        let is_in = |node: &Node| used.span.contains(&node.span.start);
+        let last = self.lineage(used.page, used.holes.start).last().filter(|it| is_in(it));
+        let mut values = last.into_iter().flat_map(|it| &it.values);
+        values.find(|it| it.name == attribute.unwrap_or_default()).map_or("", |it| &it.written)
+    }
+
+    /// What a person reads in the element that starts at this offset of a page.
+    pub fn row_at(&self, page: usize, offset: usize) -> String {
+        self.lineage(page, offset).find(|it| it.span.start == offset).map(read).unwrap_or_default()
+    }
+
+    /// The figures that nothing reads, each with what stands around it.
+    fn unread(&self, interview: &Interview, freedoms: &[Freedom]) -> Vec<Unread> {
+        let of_freedom = |freedom: &Freedom| {
+            let Freedom { leeway, attribute, uses, place, .. } = freedom;
+            let is_unread = |used: &&Use| match leeway {
+                Leeway::Field(name) => {
+                    interview.fields[name]["type"] == "amount" && !(used.counts && interview.is_capped(name))
+                }
+                Leeway::Figure | Leeway::Text => place.contains("/outline/"),
+                _ => false,
+            };
+            let figure = |used: &Use| {
+                let lineage = Vec::from_iter(self.lineage(used.page, used.holes.start));
+                let is_shown = |it: &&Node| {
+                    it.values.iter().any(|it| it.is_text && Some(&it.name) == attribute.as_ref())
+                };
+                let written = self.written_at(used, attribute.as_deref());
+                let has_words =
+                    |it: &&&Node| texts(std::slice::from_ref(it)).len() > 1 && read(it).len() <= MAX_AROUND;
+                let around = lineage
+                    .iter()
+                    .rev()
+                    .find(has_words)
+                    .map_or_else(|| crate::freedoms::place(freedom), |it| read(it));
+                let is_figure =
+                    may_have_amount(written) && (attribute.is_none() || lineage.last().is_some_and(is_shown));
+                let words = around.split(|c: char| !c.is_alphabetic()).filter(|it| self.words.contains(*it));
+                let wording = Vec::from_iter(words).join(" ");
+                is_figure.then(|| Figure {
+                    customer: self.customers[used.page],
+                    text: plain(written),
+                    around,
+                    wording,
+                })
+            };
+            Unread(uses.iter().filter(is_unread).filter_map(figure).collect())
+        };
+        freedoms.iter().map(of_freedom).collect()
+    }
+
+    /// Asks about a section with debts that every sample has, and that a page may lack.
+    fn review_sections(
+        &self,
+        interview: &mut Interview,
+        freedoms: &[Freedom],
+        field: &Pointer,
+    ) -> Result<()> {
+        let all = |page: usize| {
+            Vec::from_iter(texts(&self.trees[page]).iter().map(|it| without_figures(&plain(it.1))))
+        };
+        let all = Vec::from_iter((0..self.trees.len()).map(all));
+        let sections =
+            freedoms.iter().filter(|it| it.leeway == Leeway::Rows { counts: true }).flat_map(|it| &it.uses);
+        let title = |section: &Use| {
+            let node = self
+                .lineage(section.page, section.span.start)
+                .find(|it| it.span.start == section.span.start)?;
+            let title = without_figures(&plain(texts(std::slice::from_ref(node)).first()?.1));
+            let is_usual = all.iter().all(|it| it.iter().filter(|it| **it == title).count() == 1);
+            (is_usual && !section.span.is_empty()).then_some(title)
+        };
+        let titles = Vec::from_iter(BTreeSet::from_iter(sections.filter_map(title)));
+        if titles.is_empty() {
+            return Ok(());
+        }
+        interview.doubt(
+            Beside::of_rows(format!("{}.missing", field.name), field.text.clone(), titles),
+            &format!("a page meets the limit on {} without a section that every sample has", field.name),
+            "draft from pages that have their sections in one order",
+        )
+    }
+
+    fn review_totals(&self, interview: &mut Interview, samples: &Samples, field: &Pointer) -> Result<()> {
+        let of_customer = |customer: usize| {
+            let rows = self.rows.iter().filter(|it| self.customers[it.0.0] == customer);
+            let mut rows = Vec::from_iter(rows.map(|it| it.1));
+            let offers = samples.offered_anywhere(customer, &field.name).filter_map(|(_, offer)| {
+                let spelling = plain(&offer.found.spelling).replace(char::is_whitespace, " ");
+                let row = rows.iter().position(|it| it.contains(&spelling))?;
+                Some((rows.remove(row).clone(), totals::amount(offer)))
+            });
+            offers.collect()
+        };
+        let total = totals::find(&Vec::from_iter((0..samples.pages.len()).map(of_customer)));
+        let remedy = format!("call what marks it uncounted, or add --set {}.total=WORD", field.name);
+        interview.doubt_place(&field.name, field.text.clone(), Vec::from_iter(total), &remedy)
+    }
+}
+
+/// The most bytes with which a question shows a figure.
+const MAX_AROUND: usize = 160;
+
+fn read(node: &Node) -> String {
+    Run { page: 0, nodes: std::slice::from_ref(node), at: 0 }.read()
+}
+
 impl Meant for Outlined {
     fn review(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
-        let amounts = Vec::from_iter(self.fields.iter().filter(|it| it.kind == Kind::Amount));
-        for Pointer { name, text, .. } in &amounts {
-            if interview.is_capped(name) {
-                let remedy = "point at one of them with a second amount, and give that a limit too";
-                interview.doubt_unread(name, text.clone(), self.unread.clone(), remedy)?;
-            }
-            let of_customer = |customer: usize| {
-                let mut rows = Vec::from_iter(self.rows.iter().filter(|it| it.0 == customer).map(|it| &it.1));
-                let offers = samples.offered(customer, name).filter_map(|offer| {
-                    let spelling = plain(&offer.found.spelling).replace(char::is_whitespace, " ");
-                    let row = rows.iter().position(|it| it.contains(&spelling))?;
-                    Some((rows.remove(row).clone(), totals::amount(offer)))
-                });
-                offers.collect()
-            };
-            let total = totals::find(&Vec::from_iter((0..samples.pages.len()).map(of_customer)));
-            let remedy = format!("call what marks it uncounted, or add --set {name}.total=WORD");
-            interview.doubt_place(name, text.clone(), Vec::from_iter(total), &remedy)?;
+        let pages = Vec::from_iter(self.pages.iter().map(Vec::as_slice));
+        let mut freedoms = samples.shape.freedoms(0, &pages);
+        for freedom in freedoms.iter_mut().filter(|it| !it.uses.is_empty()) {
+            freedom.is_uncounted |=
+                freedom.uses.iter().all(|used| self.rulings.iter().any(|it| it.covers(used)));
         }
-        let rows = |field: &Pointer| {
-            Vec::from_iter(samples.offered(0, &field.name).filter_map(|it| it.rows.first().copied()))
-        };
-        let with_amounts = Vec::from_iter(amounts.iter().flat_map(|it| rows(it)));
-        for other in self.fields.iter().filter(|it| it.kind.describes_amount() && !amounts.is_empty()) {
-            if !rows(other).is_empty() && rows(other).iter().all(|it| !with_amounts.contains(it)) {
-                interview.doubt_tie(other, amounts[0])?;
+        let refused = interview.refused.count();
+        self.review_freedoms(interview, &freedoms)?;
+        if interview.refused.count() > refused {
+            return Ok(());
+        }
+        rulings::check(&self.rulings, &freedoms, &self.of_rows)?;
+        interview.unread = self.unread(interview, &freedoms);
+        for field in self.fields.iter().filter(|it| it.kind == Kind::Amount) {
+            let words = interview.answers.set.get(&format!("{}.total", field.name));
+            if interview.is_capped(&field.name) {
+                self.review_sections(interview, &freedoms, field)?;
+            } else if let Some(words) = words.filter(|it| *it != "none") {
+                rulings::check_total(samples.shape, (&freedoms, &pages), &field.name, words)?;
             }
+            self.review_totals(interview, samples, field)?;
         }
         self.script.iter().try_for_each(|it| it.review(interview, samples))
     }

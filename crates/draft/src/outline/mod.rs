@@ -1,21 +1,26 @@
 //! Drafting the outline of HTML, XML or CSV, by aligning the samples with each other.
 //!
-//! What all samples have becomes a constant, figures that differ become slots, and the author is asked about all else.
+//! What all samples have becomes a constant, and the author is asked about all else.
 
 mod align;
 mod difference;
+mod figures;
 mod forms;
+mod freedoms;
+mod ids;
 mod lists;
 mod meant;
 mod rows;
+mod rulings;
 mod run;
 mod script;
+mod ties;
 mod token;
 mod value;
 mod wording;
 mod write;
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use blindnotary_shape::outline::{
     Csv,
@@ -24,13 +29,19 @@ use blindnotary_shape::outline::{
 use blindnotary_text::Charset;
 use serde_json::json;
 
-pub use self::difference::{Answer, Difference, Scope, Variant};
 use self::{
     align::Aligner,
     meant::Outlined,
-    run::{Run, attribute},
+    rulings::Ruling,
+    run::{Run, Tellings, attribute},
     token::characters,
     write::{Place, Writer},
+};
+pub use self::{
+    difference::{Answer, Difference, Scope, Variant},
+    figures::may_have_amount,
+    freedoms::Refusals,
+    token::is_of_calendar,
 };
 use crate::{
     Error, Kind, Pointer, Question, Result, Sample,
@@ -66,27 +77,32 @@ pub fn draft<'p>(
             "give a second customer's page after --next. Only what two share counts as the bank's".to_owned(),
         ));
     }
-    let first = samples.iter().enumerate().map(|(customer, it)| (customer, it.page.body));
+    // Only the first customer is special, so the others' order must change nothing.
+    let mut samples = Vec::from_iter(samples.iter().enumerate());
+    samples[1..].sort_by_key(|it| it.1.page.body);
+    let first = samples.iter().map(|&(customer, it)| (customer, it, it.page.body));
     let later =
-        samples.iter().enumerate().flat_map(|(customer, it)| it.later.iter().map(move |it| (customer, *it)));
-    let (mut customers, mut trees, mut bodies) = (Vec::new(), Vec::new(), Vec::new());
-    for (customer, body) in first.chain(later) {
+        samples.iter().flat_map(|&(customer, it)| it.later.iter().map(move |&body| (customer, it, body)));
+    let (mut customers, mut trees, mut bodies, mut pages) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for (customer, sample, body) in first.chain(later) {
         bodies.push(body);
         let refusal = |cause| Error(format!("in customer {}'s page, {cause}", customer + 1));
         let sheet = csv.map(|it| it.sheet(body)).transpose().map_err(refusal)?;
         let body = sheet.as_ref().map_or(body, |it| &it.markup);
-        let secrets = samples[customer].secrets.as_ref().map(|it| it.locate(body, false)).unwrap_or_default();
+        let secrets = sample.secrets.as_ref().map(|it| it.locate(body, false)).unwrap_or_default();
         let mut tree = sample::nodes(body, is_html, charset, &secrets).map_err(refusal)?;
         skip(interview, &mut tree);
         customers.push(customer);
         trees.push(tree);
+        pages.push(body.to_vec());
     }
     let first = Run { page: 0, nodes: &trees[0], at: 0 };
     let (absent, shown): (Vec<_>, Vec<_>) =
         pointers.iter().copied().partition(|it| occurrences(it, first).is_empty());
     let mut script = None;
     if let Some(spans) = script::mark(&absent, &mut trees, &bodies)? {
-        let codes = Vec::from_iter(spans.iter().zip(samples).map(|(span, it)| &it.page.body[span.clone()]));
+        let codes =
+            Vec::from_iter(spans.iter().zip(&samples).map(|(span, it)| &it.1.page.body[span.clone()]));
         let Some(body) = json::draft(interview, &absent, &codes, spans[0].start)? else { return Ok(None) };
         script = Some(body);
     }
@@ -100,11 +116,12 @@ pub fn draft<'p>(
 
     // The first pass finds the fields' spellings, the customers' names, and the rows that don't count.
     let notes = interview.notes.len();
-    let (mut headings, mut barred, mut names) = Default::default();
+    let (mut told, mut barred, mut names, mut rulings) =
+        (Tellings::new(), Default::default(), Default::default(), Vec::new());
     let mut is_last = false;
     loop {
-        let parts = Aligner { interview, marks: &marks, headings: &headings, depth: 0, is_in_row: false }
-            .parts(&runs)?;
+        let parts =
+            Aligner { interview, marks: &marks, told: &told, depth: 0, is_in_row: false }.parts(&runs)?;
         if !interview.questions.is_empty() {
             return Ok(None);
         }
@@ -112,23 +129,26 @@ pub fn draft<'p>(
             interview,
             marks: &marks,
             customers: &customers,
-            headings: BTreeSet::clone(&headings),
+            told: told.clone(),
             barred: [barred, Default::default()],
             names,
             lists: Default::default(),
-            rows: Vec::new(),
-            unread: Vec::new(),
+            rows: Default::default(),
+            fields_at: Default::default(),
+            rulings,
+            sites: Vec::new(),
+            pins: Default::default(),
         };
         let outline = writer.sequence(&parts, &Place::root())?;
-        let Writer {
-            lists, rows, unread, headings: found, barred: [_, now_barred], names: now_named, ..
-        } = writer;
+        let Writer { lists, rows, fields_at, told: found, barred: [_, now_barred], names: now_named, .. } =
+            writer;
+        rulings = writer.rulings;
         let is_spelling = |it: &Question| matches!(it, Question::Choice { name, .. } if name.ends_with(".like") || name.ends_with(".sign"));
         if interview.questions.iter().any(is_spelling) {
             interview.questions.retain(|it| !matches!(it, Question::Difference(_)));
             return Ok(None);
         }
-        if is_last && found == headings {
+        if is_last && found == told {
             if outline.never_counts && interview.questions.is_empty() {
                 return Err(Error(
                     "with these answers no page counts, since some place has only uncounted texts".to_owned(),
@@ -142,12 +162,28 @@ pub fn draft<'p>(
             keys["outline"] = outline.counted.lines().collect();
             lists.into_iter().for_each(|(name, list)| keys["lists"][name] = list);
             placed.extend(marks.iter().map(|it| it.pointer));
-            let meant = Outlined { fields, rows, unread, script };
+            let of_rows = marks.iter().filter(|it| it.is_of_row).map(|it| it.pointer.name.clone()).collect();
+            let words = outline.counted.split(|c: char| !c.is_alphabetic()).filter(|it| !it.is_empty());
+            let (words, trees) = (words.map(str::to_owned).collect(), trees.clone());
+            let meant = Outlined {
+                fields,
+                of_rows,
+                pages,
+                trees,
+                customers,
+                rows,
+                fields_at,
+                rulings,
+                words,
+                script,
+            };
             return Ok(Some(Body { keys, placed, meant: Box::new(meant) }));
         }
         interview.questions.clear();
         interview.notes.truncate(notes);
-        (headings, barred, names, is_last) = (found, now_barred, now_named, true);
+        // The next pass aligns the pages anew, and must still end their rows there.
+        rulings.retain(Ruling::ends_rows);
+        (told, barred, names, is_last) = (found, now_barred, now_named, true);
     }
 }
 

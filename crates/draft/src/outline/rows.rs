@@ -1,6 +1,6 @@
 //! Finding lists among elements that stand side by side.
 //!
-//! A wrong guess here refuses honest customers or adds questions. It frees no words, since each that varies is asked about.
+//! A wrong guess here refuses honest customers or adds questions. It frees nothing, since the finished outline is checked.
 
 use std::{collections::BTreeSet, ops::Range, slice};
 
@@ -9,7 +9,8 @@ use blindnotary_shape::outline::sample::Node;
 use super::{
     Mark,
     align::Aligner,
-    run::{Run, attribute, label, texts},
+    freedoms::Refused,
+    run::{Run, Tellings, Told, attribute, label, texts},
     token::amounts,
 };
 use crate::{Error, Kind, Result, interview::shortened};
@@ -67,6 +68,12 @@ pub fn find(aligner: &mut Aligner, runs: &[Run], classes: &mut [Vec<usize>]) -> 
     marked.for_each(|it| _ = repeated.remove(&classes[0][it]));
     for (classes, list) in classes.iter().zip(&lists) {
         list.iter().flat_map(|it| &classes[it.0.clone()]).for_each(|class| _ = repeated.remove(class));
+    }
+    for (run, classes) in runs.iter().zip(&*classes) {
+        let is_fixed = |it: &(&Node, &usize)| {
+            aligner.interview.refused.has(Refused::Rows, (run.page, it.0.span.start)) > 0
+        };
+        run.nodes.iter().zip(classes).filter(is_fixed).for_each(|it| _ = repeated.remove(it.1));
     }
     repeated.retain(|&class| are_rows(runs, classes, class));
 
@@ -202,7 +209,14 @@ fn with_field(
         return Ok(Vec::new());
     }
     adopt_empty_sections(aligner, runs, classes, own);
-    let lists = extents(classes, row, &Vec::from_iter(marks.iter().map(|it| classes[0][it.1])));
+    let noted =
+        Vec::from_iter(runs.iter().zip(&*classes).map(|(run, it)| with_notes(*run, it, row, aligner.told)));
+    let mut lists = extents(&noted, row, &Vec::from_iter(marks.iter().map(|it| classes[0][it.1])));
+    for (_, stretch) in lists.iter_mut().flatten().filter(|_| noted != classes) {
+        if let Stretch::Rows { .. } = stretch {
+            *stretch = Stretch::Sections { row, opener: Some(row) };
+        }
+    }
     let has_person =
         |range: &Range<usize>| marks.iter().any(|it| !it.0.is_of_row && it.1 != own && range.contains(&it.1));
     Ok(if lists[0].as_ref().is_some_and(|it| has_person(&it.0)) { Vec::new() } else { lists })
@@ -252,12 +266,27 @@ fn adopt_empty_sections(aligner: &Aligner, runs: &[Run], classes: &mut [Vec<usiz
     for (run, classes) in runs.iter().zip(classes).filter(|_| !is_item(node)) {
         for (at, other) in run.nodes.iter().enumerate() {
             let is_free = !aligner.is_marked(run.part(at..at + 1))
-                && !aligner.headings.contains(&(run.page, other.span.start));
+                && !aligner.told.contains_key(&(run.page, other.span.start));
             if is_free && start(other) == start(node) && other.end == node.end {
                 classes[at] = row;
             }
         }
     }
+}
+
+/// The `classes` of a `run`, with that of a `row` for each note on one.
+fn with_notes(run: Run, classes: &[usize], row: usize, told: &Tellings) -> Vec<usize> {
+    let is_note = |node: &Node| told.get(&(run.page, node.span.start)) == Some(&Told::Note);
+    run.nodes.iter().zip(classes).map(|(node, &class)| if is_note(node) { row } else { class }).collect()
+}
+
+/// Whether their markup says that `nodes` are a heading. A `th` does only in a list that `starts_with_one`.
+pub fn is_heading(nodes: &[Node], starts_with_one: bool) -> bool {
+    nodes.iter().any(|node| {
+        matches!(node.name.as_bytes(), [b'h', b'1'..=b'6'])
+            || node.name == "th" && starts_with_one
+            || is_heading(&node.children, starts_with_one)
+    })
 }
 
 /// For each run, from its first node of the class `row` to its last, with what heads or follows such rows elsewhere.
@@ -314,11 +343,17 @@ pub fn kinds<'n>(lists: &[Run<'n>], classes: &[&[usize]]) -> Vec<Vec<Run<'n>>> {
 pub fn sections<'n>(
     lists: &[Run<'n>],
     classes: &[&[usize]],
-    row: usize,
-    opener: Option<usize>,
+    (row, opener): (usize, Option<usize>),
+    told: &Tellings,
 ) -> Vec<(Run<'n>, usize)> {
     let mut sections = Vec::new();
     for (list, classes) in lists.iter().zip(classes) {
+        let mut classes =
+            if opener == Some(row) { classes.to_vec() } else { with_notes(*list, classes, row, told) };
+        for (node, class) in list.nodes.iter().zip(&mut classes) {
+            let ends = told.get(&(list.page, node.span.start)) == Some(&Told::Ends);
+            *class = opener.filter(|_| ends).unwrap_or(*class);
+        }
         let goes_on =
             |&before: &usize, &next: &usize| opener.map_or(next == row || before != row, |it| next != it);
         let mut at = 0;

@@ -1,8 +1,8 @@
 //! Stretches of the samples' pages, and which of their elements are alike.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_shape::outline::sample::Node;
+use blindnotary_shape::outline::sample::{Node, tells_nothing};
 
 use super::token::plain;
 
@@ -10,6 +10,18 @@ use super::token::plain;
 const ALIKE: f32 = 0.6;
 /// That share if their `class` attributes have nothing in common.
 const ALIKE_IN_OTHER_STYLE: f32 = 0.8;
+
+/// What the author has said of an element among rows.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Told {
+    /// No row after it counts.
+    Ends,
+    /// It speaks of the row above it.
+    Note,
+}
+
+/// That for each such element, by its page's index and its offset.
+pub type Tellings = BTreeMap<(usize, usize), Told>;
 
 /// Some nodes that stand side by side in one page. There may be none.
 #[derive(Clone, Copy)]
@@ -46,27 +58,31 @@ impl<'n> Run<'n> {
             .replace(char::is_whitespace, " ")
     }
 
-    /// Its markup, without what is never displayed.
-    pub fn markup(self) -> String {
+    /// Each text and each attribute's value in it.
+    pub fn values(self) -> Vec<&'n str> {
+        let of_node = |(index, node): (usize, &'n Node)| {
+            node.values.iter().map(|it| &*it.written).chain(self.part(index..index + 1).inside().values())
+        };
+        self.nodes.iter().enumerate().flat_map(of_node).collect()
+    }
+
+    /// Its markup, without what means nothing. It has only the texts and values that are `shown`.
+    pub fn markup(self, shown: &dyn Fn(&str) -> bool) -> String {
         let of_node = |(index, node): (usize, &Node)| {
+            let values = node.values.iter().map(|it| {
+                if shown(&it.written) && !tells_nothing(&it.name, &node.name) { &it.written } else { "…" }
+            });
             if node.name.is_empty() {
-                return plain(&node.values[0].written);
+                return values.map(plain).collect();
             }
-            let values = node
-                .values
-                .iter()
-                .map(|it| if it.is_unshown[1] && !may_tell_kind(&it.name) { "…" } else { &it.written });
             let start =
                 String::from_iter(node.start.iter().zip(values.chain([""])).flat_map(|it| [it.0, it.1]));
-            start + &self.part(index..index + 1).inside().markup() + node.end.as_deref().unwrap_or_default()
+            start
+                + &self.part(index..index + 1).inside().markup(shown)
+                + node.end.as_deref().unwrap_or_default()
         };
         self.nodes.iter().enumerate().map(of_node).collect()
     }
-}
-
-/// Whether an attribute that nobody sees may be all that tells a loan's row from a deposit's, as `href="/loan/1"` does.
-pub fn may_tell_kind(attribute: &str) -> bool {
-    ["action", "formaction", "href", "name", "value"].contains(&attribute) || attribute.starts_with("on")
 }
 
 /// Each text in `nodes`, after the names that lead to it.
@@ -124,12 +140,12 @@ struct Build<'n> {
     cells: usize,
     classes: BTreeSet<&'n str>,
     texts: BTreeSet<(String, Sort)>,
-    /// Whether the author has said that later rows don't count.
-    ends_rows: bool,
+    /// What the author has said of it.
+    told: Option<Told>,
 }
 
 impl<'n> Build<'n> {
-    fn of(node: &'n Node, ends_rows: bool) -> Self {
+    fn of(node: &'n Node, told: Option<Told>) -> Self {
         let texts = texts(std::slice::from_ref(node)).into_iter().map(|(path, text)| (path, sort(text)));
         Self {
             name: &node.name,
@@ -137,7 +153,7 @@ impl<'n> Build<'n> {
             cells: if node.name == "tr" { node.children.len() } else { 0 },
             classes: attribute(node, "class").split_whitespace().collect(),
             texts: texts.collect(),
-            ends_rows,
+            told,
         }
     }
 
@@ -146,9 +162,7 @@ impl<'n> Build<'n> {
     }
 
     fn is_like(&self, other: &Self) -> bool {
-        if (self.name, self.end, self.cells, self.ends_rows)
-            != (other.name, other.end, other.cells, other.ends_rows)
-        {
+        if (self.name, self.end, self.cells, self.told) != (other.name, other.end, other.cells, other.told) {
             return false;
         }
         let fewer = self.texts.len().min(other.texts.len());
@@ -165,13 +179,13 @@ impl<'n> Build<'n> {
     }
 }
 
-/// A number for each node of each of `runs`, which those that are alike share. Those at `headings` are like no others.
-pub fn classes(runs: &[Run], headings: &BTreeSet<(usize, usize)>) -> Vec<Vec<usize>> {
+/// A number for each node of each of `runs`, which those that are alike share. Those of which something was `told` are like no others.
+pub fn classes(runs: &[Run], told: &Tellings) -> Vec<Vec<usize>> {
     let mut known: Vec<(Build, usize)> = Vec::new();
     let mut all = Vec::new();
     for run in runs {
         let classes = run.nodes.iter().map(|node| {
-            let build = Build::of(node, headings.contains(&(run.page, node.span.start)));
+            let build = Build::of(node, told.get(&(run.page, node.span.start)).copied());
             if let Some((_, class)) = known.iter().find(|it| it.0 == build) {
                 return *class;
             }

@@ -52,6 +52,13 @@ pub struct Token {
     pub form: Form,
     pub written: String,
     pub plain: String,
+    /// Whether it is a figure that is asked about like a word, since it may tell a kind of account.
+    pub is_code: bool,
+}
+
+/// Whether a `word` is that of a month, a day of the week or half of a day, in any case.
+pub fn is_of_calendar(word: &str) -> bool {
+    CALENDAR.iter().flat_map(|it| &it.1).any(|it| it.split('.').any(|it| it.eq_ignore_ascii_case(word)))
 }
 
 /// Each character of a `written` text, with its spelling. What is never read is NUL.
@@ -81,7 +88,7 @@ pub fn plain(written: &str) -> String {
 pub fn token(form: Option<Form>, characters: &[(char, &str)]) -> Token {
     let written = String::from_iter(characters.iter().map(|it| it.1));
     let plain = characters.iter().map(|it| it.0).filter(|&it| it != '\0').collect();
-    Token { form: form.unwrap_or_else(|| Form::Constant(written.clone())), written, plain }
+    Token { form: form.unwrap_or_else(|| Form::Constant(written.clone())), written, plain, is_code: false }
 }
 
 pub fn tokens(characters: &[(char, &str)]) -> Vec<Token> {

@@ -2,17 +2,12 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use jiff::civil::Date;
-
 use super::{
     Mark,
     token::{Form, LONGEST_CODE, Token, characters, slot, token, tokens},
 };
 
-use crate::Kind;
-
-/// Up to this many different numbers may be codes, though none of them recurs.
-const FEWEST_NUMBERS: usize = 3;
+use crate::{Kind, pointer::find};
 
 /// A shorter word is part of too many others to keep a row from counting, if a longer one can.
 const SHORTEST_MARKING: usize = 3;
@@ -31,9 +26,34 @@ impl Text {
         self.tokens.iter().map(|it| &it.form).collect()
     }
 
+    /// What tells it from the other variants of its place: its words and its codes.
+    pub fn wording(&self) -> Vec<(&Form, Option<&str>)> {
+        self.tokens.iter().map(|it| (&it.form, it.is_code.then_some(&*it.plain))).collect()
+    }
+
+    /// The forms before and after the first tokens that spell these `words`.
+    pub fn around(&self, words: &str) -> Option<(Vec<Form>, Vec<Form>)> {
+        let found =
+            find(words, &String::from_iter(self.tokens.iter().map(|it| &*it.plain))).into_iter().next()?;
+        let offset = |count: usize| self.tokens[..count].iter().map(|it| it.plain.len()).sum::<usize>();
+        let [start, end] =
+            [found.start, found.end].map(|at| (0..=self.tokens.len()).find(|&it| offset(it) == at));
+        Some(
+            [&self.tokens[..start?], &self.tokens[end?..]]
+                .map(|it| it.iter().map(|it| it.form.clone()).collect())
+                .into(),
+        )
+    }
+
+    pub fn has_code(&self) -> bool {
+        self.tokens.iter().any(|it| it.is_code)
+    }
+
     /// What a person reads, with the names of its fields.
     pub fn shown(&self) -> String {
         let show = |token: &Token| match &token.form {
+            // A question about a code is about no other figure.
+            _ if token.is_figure() && !token.is_code && self.has_code() => "#".to_owned(),
             Form::Field(name) => format!("{{{name}}}"),
             Form::Secret => "…".to_owned(),
             _ => token.plain.clone(),
@@ -48,9 +68,10 @@ impl Text {
             .map(|it| &it.plain)
     }
 
-    /// Whether it has a figure that is long enough to be an account's number.
-    pub fn has_long_figure(&self) -> bool {
-        self.tokens.iter().any(|it| it.is_figure() && it.plain.len() > LONGEST_CODE)
+    /// Whether each code in which it differs from an `other` of its form is long enough to be an account's number.
+    pub fn has_long_codes(&self, other: &Self) -> bool {
+        let mut pairs = self.tokens.iter().zip(&other.tokens);
+        pairs.all(|(own, other)| !own.is_code || own.plain == other.plain || own.plain.len() > LONGEST_CODE)
     }
 
     /// Whether it has a letter outside its fields and figures.
@@ -136,30 +157,6 @@ fn edge(text: &Characters, beside: &Characters, at_end: bool) -> Option<usize> {
     Some(all.get(..count)?.iter().map(|it| characters(&it.written).len()).sum())
 }
 
-/// The `texts` that differ only in their figures, in the order of their first appearance.
-///
-/// A lone number counts as a word if customers share it, or if it `may_be_code` and is short.
-pub fn wordings(texts: &[Text], may_be_code: bool) -> Vec<Vec<&Text>> {
-    let all = grouped(texts.iter(), Text::forms);
-    let split = |wording: Vec<_>| {
-        let by_digits = grouped(wording.iter().copied(), Text::shown);
-        let figures =
-            Vec::from_iter(wording.iter().flat_map(|it: &&Text| &it.tokens).filter(|it| it.is_figure()));
-        let are_lone = figures.len() == wording.len() && figures.iter().all(|it| !it.is_amount());
-        let are_short = figures.iter().all(|it| it.plain.len() <= LONGEST_CODE);
-        let recur = by_digits.iter().any(|it| customers(it.iter().copied()) > 1);
-        // A number in brackets counts something.
-        let is_count = wording[0].tokens.windows(2).any(|it| it[0].plain == "(" && it[1].is_figure());
-        let are_few = !is_count && by_digits.len() <= FEWEST_NUMBERS.max(wording.len() / 2);
-        if are_lone && are_few && if are_short { may_be_code } else { recur } {
-            by_digits
-        } else {
-            vec![wording]
-        }
-    };
-    all.into_iter().flat_map(split).collect()
-}
-
 pub fn grouped<T: Copy, K: PartialEq>(items: impl Iterator<Item = T>, key: impl Fn(T) -> K) -> Vec<Vec<T>> {
     let mut groups: Vec<(K, Vec<T>)> = Vec::new();
     for item in items {
@@ -170,45 +167,6 @@ pub fn grouped<T: Copy, K: PartialEq>(items: impl Iterator<Item = T>, key: impl 
         }
     }
     groups.into_iter().map(|it| it.1).collect()
-}
-
-/// Which figures are slots though all samples agree on them.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Figures {
-    None,
-    /// Times, and this year's dates.
-    Changing,
-    /// Also amounts and other dates.
-    OfRows,
-    All,
-}
-
-/// How an outline writes `texts` of one wording. A figure stays only if customers share it, and it won't change by itself.
-pub fn written(texts: &[&Text], figures: Figures, today: Date) -> String {
-    let (own, is_in_row) = (&texts[0].tokens, figures == Figures::OfRows);
-    let column = |index: usize| Vec::from_iter(texts.iter().map(|it| &it.tokens[index]));
-    let varies = |index: usize| {
-        own[index].is_figure() && column(index).iter().any(|it| it.written != own[index].written)
-    };
-    let numbers = Vec::from_iter(own.iter().filter_map(|it| it.plain.parse::<i16>().ok()));
-    let has_month = own.iter().any(|it| it.form == Form::Calendar(0));
-    let is_date = numbers.len() + usize::from(has_month) >= 3 || has_month && !numbers.is_empty();
-    let is_recent = [today.year(), today.year() % 100].iter().any(|it| numbers.contains(it));
-    let is_time = own.windows(3).any(|it| it[0].is_figure() && it[1].plain == ":" && it[2].is_figure());
-    let frees_all = figures == Figures::All
-        || customers(texts.iter().copied()) < 2
-        || is_time
-        || is_date && (is_recent || is_in_row || (0..own.len()).any(varies));
-    let is_free = |index: usize| {
-        frees_all || varies(index) || own[index].is_amount() && (is_in_row || (0..own.len()).any(varies))
-    };
-    let write = |(index, token): (usize, &Token)| match token.is_figure()
-        && (figures == Figures::None || !is_free(index))
-    {
-        true => token.written.clone(),
-        false => slot(&column(index)),
-    };
-    own.iter().enumerate().map(write).collect()
 }
 
 /// How an outline writes `texts` that have the same fields, with `hole` for the words in which they differ.

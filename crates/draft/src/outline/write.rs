@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_shape::outline::sample::Node;
+use blindnotary_shape::outline::sample::{Node, Value as Attribute, tells_nothing};
 use serde_json::{Map, Value};
 
 use super::{
@@ -10,12 +10,15 @@ use super::{
     align::Part,
     difference::{Answer, Scope, Variant, name},
     forms::{self, Forms, Standing},
-    run::{Run, attribute, may_tell_kind, texts},
+    freedoms::Refused,
+    rulings::Ruling,
+    run::{Run, Tellings, Told, attribute, texts},
     script,
+    ties::Site,
     wording::grouped,
 };
 use crate::{
-    Result,
+    Error, Result,
     interview::{Interview, shortened},
 };
 
@@ -27,18 +30,24 @@ pub struct Writer<'i, 'a, 'p> {
     pub marks: &'i [Mark<'p>],
     /// Each page's.
     pub customers: &'i [usize],
-    /// The rows after which no others count, each as a page's index and an offset. Answers add to them.
-    pub headings: BTreeSet<(usize, usize)>,
+    /// Answers add to these.
+    pub told: Tellings,
     /// For each uncounted variant, where its rows or sections start: as an earlier pass has found, and as this one does.
     pub barred: [BTreeSet<BTreeSet<(usize, usize)>>; 2],
     /// Each page's spelling of its customer's name, once that has been found.
     pub names: BTreeMap<usize, String>,
     /// The request's `lists`.
     pub lists: Map<String, Value>,
-    /// What each row with fields says, after its page's index.
-    pub rows: Vec<(usize, String)>,
-    /// The amounts outside the rows that count, with what stands around them.
-    pub unread: Vec<String>,
+    /// What each row with fields says, after its page's index and its offset.
+    pub rows: BTreeMap<(usize, usize), String>,
+    /// Where the samples have the texts and tags with fields, in rows that count or not.
+    pub fields_at: BTreeSet<(usize, usize)>,
+    /// What the author has said of the samples' texts and elements.
+    pub rulings: Vec<Ruling>,
+    /// The choices so far in the innermost row, or else in the page.
+    pub sites: Vec<Site>,
+    /// The only option that counts for now at some of them, by their keys.
+    pub pins: BTreeMap<String, usize>,
 }
 
 /// Where a part stands.
@@ -48,8 +57,10 @@ pub struct Place<'r, 'n> {
     pub scope: Scope,
     /// The rows of the innermost list around it.
     pub rows: &'r [Run<'n>],
-    /// The innermost elements around it that have several texts.
-    pub around: &'r [Run<'n>],
+    /// If it is in a heading, the headings that could as well be notes on the row above.
+    pub doubtful: &'r [Run<'n>],
+    /// Whether it is in the smallest element that has both a field of an account and another text.
+    pub is_near: bool,
     /// Whether a limit needs every row that counts.
     pub takes_all: bool,
     /// Whether a page may lack it, or have it twice.
@@ -58,6 +69,8 @@ pub struct Place<'r, 'n> {
     pub is_personal: bool,
     /// What a question about a part around it has shown in full.
     pub shown: Option<Run<'n>>,
+    /// The name of an uncounted variant around it that has no words of its own.
+    pub barred_by: Option<String>,
 }
 
 impl<'n> Place<'_, 'n> {
@@ -67,11 +80,13 @@ impl<'n> Place<'_, 'n> {
             path,
             scope,
             rows: &[],
-            around: &[],
+            doubtful: &[],
+            is_near: false,
             takes_all: false,
             is_in_group: false,
             is_personal: false,
             shown: None,
+            barred_by: None,
         }
     }
 
@@ -97,6 +112,11 @@ pub fn step(part: &Part) -> String {
             .map(|it| format!("{mark}{it}"))
     };
     runs[0].nodes[0].name.clone() + &shared('#', "id").or_else(|| shared('.', "class")).unwrap_or_default()
+}
+
+/// Where each of `runs` starts, after its page's index.
+pub fn starts(runs: &[Run]) -> Vec<(usize, usize)> {
+    runs.iter().map(|it| (it.page, it.at)).collect()
 }
 
 /// The step of each of some `parts`, with a number if an earlier one has the same.
@@ -125,20 +145,20 @@ impl Writer<'_, '_, '_> {
         match part {
             Part::Text(runs) => self.value(runs, None, place),
             Part::Element(runs, content) => {
-                let start = self.start_tag(runs, place)?;
-                let end = Forms::constant(runs[0].nodes[0].end.as_deref().unwrap_or_default());
-                let around = if texts(runs[0].nodes).len() > 1 { runs } else { place.around };
-                let content = self.sequence(content, &Place { around, ..place.clone() })?;
-                Ok(Forms::joined(&[start, content, end], forms::element))
+                let is_near = place.is_near || self.is_around_field(runs[0], content);
+                let place = &Place { is_near, ..place.clone() };
+                self.tied(runs, place, |writer| {
+                    let start = writer.start_tag(runs, place)?;
+                    let end = Forms::constant(runs[0].nodes[0].end.as_deref().unwrap_or_default());
+                    Ok(Forms::joined(&[start, writer.sequence(content, place)?, end], forms::element))
+                })
             }
             Part::Choice(parts, branches) => self.choice(parts, branches, place),
             Part::Rows(kinds) if self.marks_in(kinds[0].runs[0]).next().is_some() => {
                 self.counted_rows(&kinds[0], place)
             }
             Part::Rows(kinds) => self.other_rows(kinds, place),
-            Part::Sections { headings, bare, bodies, whole } => {
-                self.sections((headings, bare), bodies, whole, place)
-            }
+            Part::Sections(sections) => self.sections(sections, place),
         }
     }
 
@@ -146,10 +166,30 @@ impl Writer<'_, '_, '_> {
         self.marks.iter().filter(move |mark| run.has((0, mark.offset)))
     }
 
-    fn start_tag<'n>(&mut self, runs: &[Run<'n>], place: &Place<'_, 'n>) -> Result<Forms> {
-        let is_near = place.scope == Scope::Row
+    /// Whether the element in `run`, with this `content`, is the smallest to have a field of an account and another text.
+    fn is_around_field(&self, run: Run, content: &[Part]) -> bool {
+        let has_both = |run: Run| self.marks_in(run).any(|it| it.is_of_row) && texts(run.nodes).len() > 1;
+        has_both(run) && !content.iter().any(|it| matches!(it, Part::Element(runs, _) if has_both(runs[0])))
+    }
+
+    /// Whether the `attribute` that these `runs` have may have any value. If not, it is aligned like a text.
+    fn is_any(&self, runs: &[Run], attribute: &Attribute, place: &Place) -> bool {
+        let node = &runs[0].nodes[0];
+        if !attribute.is_unshown[0] || self.marks_at(runs[0], Some(&attribute.name)).next().is_some() {
+            return false;
+        }
+        let is_near = place.is_near
+            || place.scope != Scope::Page
             || self.marks_in(runs[0]).next().is_some()
-            || script::has_fields(&runs[0].nodes[0]);
+            || script::has_fields(node);
+        let is_shared = attribute.written.len() <= MAX_MARKUP
+            && runs.iter().all(|it| it.nodes[0].values.contains(attribute))
+            && runs.iter().any(|it| self.customers[it.page] != self.customers[runs[0].page]);
+        let is_refused = runs.iter().any(|it| self.interview.refused.has(Refused::Any, (it.page, it.at)) > 0);
+        tells_nothing(&attribute.name, &node.name) || !is_near && !is_shared && !is_refused
+    }
+
+    fn start_tag<'n>(&mut self, runs: &[Run<'n>], place: &Place<'_, 'n>) -> Result<Forms> {
         let build =
             |node: &'n Node| (&node.start, Vec::from_iter(node.values.iter().map(|it| it.is_unshown)));
         let builds = grouped(runs.iter().copied(), |run| build(&run.nodes[0]));
@@ -166,9 +206,7 @@ impl Writer<'_, '_, '_> {
                         .any(|it| (&it.name, it.is_unshown) == (&value.name, value.is_unshown))
                 };
                 let having = Vec::from_iter(runs.iter().copied().filter(is_same));
-                let is_marked = self.marks_at(having[0], Some(&value.name)).next().is_some();
-                let may_tell = place.scope != Scope::Page && may_tell_kind(&value.name);
-                let is_any = value.is_unshown[usize::from(is_near)] && !is_marked && !may_tell;
+                let is_any = self.is_any(&having, value, place);
                 shown += &format!("{constant}{}", if is_any { "…" } else { &value.written });
                 parts.push(Forms::constant(constant));
                 parts.push(match is_any {
@@ -184,7 +222,8 @@ impl Writer<'_, '_, '_> {
             variants.push(self.variant(build, (&node.start.concat(), shown + last), place));
         }
         let counts = self.decide(&builds, variants, &options, place)?;
-        Ok(Forms::choice(&Vec::from_iter(options.into_iter().zip(counts)), forms::either_tag))
+        let options = options.into_iter().zip(counts).collect();
+        Ok(self.choose((&place.path, "tag"), builds.iter().map(|it| starts(it)), options, forms::either_tag))
     }
 
     /// What some `runs` have, which has this wording and is shown as this text.
@@ -205,16 +244,29 @@ impl Writer<'_, '_, '_> {
         wording: &str,
         place: &Place<'r, 'n>,
     ) -> Result<(Variant, Place<'r, 'n>)> {
-        let markup = runs[0].markup();
-        let shown = (markup.chars().count() <= MAX_MARKUP).then_some(runs[0]);
-        let text = if shown.is_some() {
-            markup
-        } else {
-            format!("{}…", String::from_iter(markup.chars().take(MAX_MARKUP)))
+        // A text that only some of the runs have is a variant of its own, so no answer here may cover it.
+        let bare = |text: &str| text.replace(|c: char| c.is_ascii_digit() || ",.".contains(c), "");
+        let all = Vec::from_iter(runs.iter().map(|it| bare(&it.markup(&|_| true))));
+        let is_uniform = all.iter().all(|it| *it == all[0]);
+        let values =
+            Vec::from_iter(runs.iter().map(|it| BTreeSet::from_iter(it.values().into_iter().map(bare))));
+        let markup = runs[0].markup(&|text| values.iter().all(|it| it.contains(&bare(text))));
+        let text = match markup.char_indices().nth(MAX_MARKUP) {
+            Some((end, _)) => format!("{}…", &markup[..end]),
+            None => markup.clone(),
         };
-        let variant = self.variant(runs, (wording, text), place);
-        let is_personal = place.is_personal || self.interview.answer_for(&variant)? == Some(Answer::Personal);
-        Ok((variant, Place { is_personal, shown: shown.or(place.shown), is_in_group: true, ..place.clone() }))
+        let is_whole = is_uniform && text == markup;
+        let mut variant = self.variant(runs, (wording, text), place);
+        variant.row = variant.row.filter(|_| is_uniform);
+        let answer = self.interview.answer_for(&variant)?;
+        let is_asked = answer.is_some() || !self.is_own(runs[0], &variant, place);
+        let shown = (is_whole && is_asked).then_some(runs[0]).or(place.shown);
+        let is_personal = place.is_personal || answer == Some(Answer::Personal);
+        let has_words =
+            texts(runs[0].nodes).iter().any(|it| values.iter().all(|all| all.contains(&bare(it.1))));
+        let is_barred = answer == Some(Answer::Uncounted) && !has_words && place.scope == Scope::Row;
+        let barred_by = is_barred.then(|| variant.name.clone());
+        Ok((variant, Place { is_personal, shown, barred_by, is_in_group: true, ..place.clone() }))
     }
 
     /// The standing of each of the `variants`. They are what each of the `groups` of runs has, and are written as `options`.
@@ -229,13 +281,12 @@ impl Writer<'_, '_, '_> {
         let mut counts = Vec::new();
         for (index, (variant, runs)) in variants.iter_mut().zip(groups).enumerate() {
             variant.lacks_field = options[index].fields.len() < fields.len();
-            let starts = Vec::from_iter(runs.iter().map(|it| (it.page, it.at)));
-            let is_heading = groups.len() > 1
-                && runs.iter().all(|it| self.headings.iter().any(|&at| it.has(at) && it.at == at.1));
-            let answer =
-                if is_heading { Some(Answer::Uncounted) } else { self.interview.answer_for(variant)? };
+            let ends =
+                |run: &Run| !run.nodes.is_empty() && self.told.get(&(run.page, run.at)) == Some(&Told::Ends);
+            let is_heading = groups.len() > 1 && runs.iter().all(ends);
+            let answer = if is_heading { Some(Answer::Later) } else { self.interview.answer_for(variant)? };
             let is_usual = groups.len() == 1 || index == 0 && self.is_own(runs[0], variant, place);
-            counts.push(self.settle(variant, (answer, is_usual), &starts, place));
+            counts.push(self.settle(variant, (answer, is_usual), &starts(runs), place)?);
         }
         self.interview.ask_about(&place.path, place.scope, variants);
         Ok(counts)
@@ -255,7 +306,14 @@ impl Writer<'_, '_, '_> {
         (answer, is_usual): (Option<Answer>, bool),
         places: &[(usize, usize)],
         place: &Place,
-    ) -> Standing {
+    ) -> Result<Standing> {
+        if let (Some(outer), Some(Answer::Harmless)) = (&place.barred_by, answer) {
+            return Err(Error(format!(
+                "{} can't be harmless, since it stands only in {outer}, which is uncounted. If only some of the texts \
+                 in that keep a row from counting, call those uncounted, and {outer} harmless",
+                variant.name
+            )));
+        }
         let was_shown = place.shown.is_some_and(|run| places.iter().any(|&at| run.has(at)));
         variant.is_open = answer.is_none() && (variant.lacks_field || !is_usual && !was_shown);
         let rows = places.iter().filter_map(|&at| place.row_at(at)).filter(|_| place.scope != Scope::Page);
@@ -269,16 +327,61 @@ impl Writer<'_, '_, '_> {
         };
         if variant.is_open && is_implied && variant.customers > 1 {
             variant.is_open = false;
-            return if variant.lacks_field { Standing::Uncounted } else { Standing::Unknown };
+            return Ok(if variant.lacks_field { Standing::Uncounted } else { Standing::Unknown });
         }
-        if answer == Some(Answer::Later) && place.scope == Scope::Row {
-            self.headings.extend(&rows);
+        match answer {
+            Some(Answer::Later) => self.end_rows(places, place),
+            Some(_) => self.ask_if_note(variant, answer, places, place)?,
+            None => {}
         }
-        if matches!(answer, Some(Answer::Uncounted | Answer::Later)) {
+        if let Some(answer @ (Answer::Uncounted | Answer::Later)) = answer {
             self.barred[1].extend(Some(rows).filter(|it| !it.is_empty()));
-            return Standing::Uncounted;
+            self.rulings.extend(places.iter().map(|&at| Ruling::barring(&variant.name, answer, at, place)));
+            let ends = answer == Answer::Later && place.scope != Scope::Page;
+            return Ok(if ends { Standing::Ends } else { Standing::Uncounted });
         }
-        if variant.lacks_field { Standing::Uncounted } else { Standing::Counts }
+        Ok(if variant.lacks_field { Standing::Uncounted } else { Standing::Counts })
+    }
+
+    /// Has the next pass start a section with each element among rows that has one of these `places`.
+    fn end_rows(&mut self, places: &[(usize, usize)], place: &Place) {
+        for &at in places.iter().filter(|_| place.scope != Scope::Page) {
+            let nodes = place.row_at(at).map_or(&[][..], |row| row.nodes);
+            // A heading already does.
+            let mut nodes = nodes.iter().skip(usize::from(place.scope == Scope::Section));
+            let node = nodes.find(|it| it.span.contains(&at.1));
+            self.told.extend(node.map(|it| ((at.0, it.span.start), Told::Ends)));
+        }
+    }
+
+    /// Asks which rows a `variant` speaks of, if it stands only in headings that could be notes, and that matters.
+    fn ask_if_note(
+        &mut self,
+        variant: &Variant,
+        answer: Option<Answer>,
+        places: &[(usize, usize)],
+        place: &Place,
+    ) -> Result<()> {
+        let heading = |&at: &(usize, usize)| place.doubtful.iter().find(|it| it.has(at));
+        let is_barred = |row: &Run| self.barred[0].iter().any(|it| it.contains(&(row.page, row.at)));
+        let matters = answer == Some(Answer::Uncounted) || place.rows.iter().any(is_barred);
+        let Some(headings) = places.iter().map(heading).collect::<Option<Vec<_>>>().filter(|_| matters)
+        else {
+            return Ok(());
+        };
+        if headings.iter().any(|it| self.told.contains_key(&(it.page, it.at))) {
+            return Ok(());
+        }
+        let text =
+            format!("{:?} stands between rows. Which does it speak of?", shortened(&headings[0].read()));
+        let options = ["the rows below it, as a heading does", "the row above it, as a note does"];
+        if self.interview.choose(format!("{}.of", variant.name), text, options.map(str::to_owned).into())?
+            == Some(1)
+        {
+            let nodes = headings.iter().filter_map(|it| Some((it.page, it.nodes.first()?.span.start)));
+            self.told.extend(nodes.map(|at| (at, Told::Note)));
+        }
+        Ok(())
     }
 
     fn choice<'n>(
@@ -304,6 +407,7 @@ impl Writer<'_, '_, '_> {
         }
         let groups = Vec::from_iter(branches.iter().map(|it| it.1.clone()));
         let counts = self.decide(&groups, variants, &options, place)?;
-        Ok(Forms::choice(&Vec::from_iter(options.into_iter().zip(counts)), forms::either))
+        let options = options.into_iter().zip(counts).collect();
+        Ok(self.choose((&place.path, "branch"), groups.iter().map(|it| starts(it)), options, forms::either))
     }
 }

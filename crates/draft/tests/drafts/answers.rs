@@ -57,7 +57,8 @@ fn a_lists_flag_is_held_as_the_last_page_has_it() {
     let paging = json!({"most": 6, "cursor": "next", "url": "https://bank.example/?after={{next}}"});
     let request = json!({"url": "https://bank.example/", "pages": paging, "no_uploads": true});
     let file = json!({"version": 3, "requests": [request]}).to_string();
-    let debt = "amount debt=10.50; set debt.sum_at_most=99; set debt.end=flag:/more; free rest";
+    let debt =
+        "amount debt=10.50; set debt.sum_at_most=99; set debt.end=flag:/more; free rest; free debt.unread";
     let holding = |flag: &str| {
         let said =
             format!("id owner=c-11; link owner; set owner.pattern=c-[0-9]+; id next=n2; {debt}; hold {flag}");
@@ -109,7 +110,8 @@ fn text_around_a_number_is_a_currency_or_is_asked_about() {
             .judge(&[&page(debit, "2,000.00"), &page(credit, "9,000.00")], &[&page(debit, "9,000.00")]);
     }
     for form in ["US$#", "# kr", "# zł", "MXN #", "₹#"] {
-        drafted(form, "").judge(&[&page(form, "9,000.00")], &[&page(form, "-9,000.00")]);
+        drafted(form, "; free funds.above_zero")
+            .judge(&[&page(form, "9,000.00")], &[&page(form, "-9,000.00")]);
     }
 }
 

@@ -114,14 +114,15 @@ fn a_limit_on_debts_takes_every_row_of_a_whole_list() {
     let pages = [&*statement(&[(1, "LOAN", "400.00")]), &statement(&[(4, "CARD", "1.00")])];
     let said = "amount debt=400.00; set debt.sum_at_most=500; free rest";
     assert_eq!(draft(JSON, &pages, said).asked(), ["debt.end"]);
-    draft(JSON, &pages, &format!("{said}; set debt.end=flag:/more; hold more=false")).judge(
-        &[pages[1]],
-        &[
-            &statement(&[]),
-            &statement(&[(1, "LOAN", "400.00"), (2, "CARD", "100.01")]),
-            &pages[1].replace("false", "true"),
-        ],
-    );
+    draft(JSON, &pages, &format!("{said}; set debt.end=flag:/more; hold more=false; free debt.unread"))
+        .judge(
+            &[pages[1]],
+            &[
+                &statement(&[]),
+                &statement(&[(1, "LOAN", "400.00"), (2, "CARD", "100.01")]),
+                &pages[1].replace("false", "true"),
+            ],
+        );
 }
 
 #[test]
@@ -258,7 +259,7 @@ fn a_limit_can_be_drafted_at_a_bank_with_long_cursors() {
     let pages = [of("10203", "300.50"), of("40506", "7.50")];
     let said = format!(
         "id owner=10203; link owner; set owner.pattern=[0-9]{{5}}; id next={cursor}; amount debt=300.50; \
-         set debt.sum_at_most=1000; set debt.end=cursor; free rest"
+         set debt.sum_at_most=1000; set debt.end=cursor; free rest; free debt.unread"
     );
     for mut paging in [json!({}), json!({"longest": 200})] {
         paging["cursor"] = "next".into();
@@ -277,16 +278,17 @@ const DEBT: &str = "name holder=Ann; amount debt=300.50; set debt.sum_at_most=10
 #[test]
 fn amounts_that_a_limit_leaves_out_are_put_to_the_author() {
     let drafted = |rest: &str, said: &str| {
-        let pages = ["Ann", "Bob"]
-            .map(|name| format!(r#"{{"name":"{name}","loans":[{{"sum":"300.50","most":"9.00"}}]{rest}}}"#));
+        let pages = ["Ann", "Bob"].map(|name| {
+            format!(r#"{{"name":"{name}","loans":[{{"sum":"300.50","opened":"2026-01-09"}}]{rest}}}"#)
+        });
         draft(JSON, &[&pages[0], &pages[1]], &format!("{DEBT}; set debt.end=fewer_than:9; {said}"))
     };
-    let cards = r#","cards":[{"no":1,"sum":"450.00"}]"#;
-    for rest in [cards, r#","cards":{"7":{"owed":"450.00"}}"#, r#","mortgage":"450.00""#] {
-        drafted(rest, "").doubts("debt.unread", "450.00");
+    let cards = r#","cards":[{"no":"a1","sum":"450.00"}]"#;
+    for rest in [cards, r#","cards":{"7":{"owed":"450.00"}}"#, r#","mortgage":"450.00""#, r#","cents":450"#] {
+        drafted(rest, "").doubts("debt.unread", "450");
     }
     let both = "amount card=450.00; set card.sum_at_most=1000; set card.end=fewer_than:9";
-    for (rest, said) in [(r#","visits":7"#, ""), (cards, "free debt.unread"), (cards, both)] {
+    for (rest, said) in [(r#","branch":"Ely""#, ""), (cards, "free debt.unread"), (cards, both)] {
         drafted(rest, said).judge(&[&format!(r#"{{"name":"Cy","loans":[]{rest}}}"#)], &[]);
     }
 }
@@ -300,7 +302,7 @@ fn the_author_says_what_flag_a_whole_list_has() {
             format!(r#"{{"name":"{name}","{key}":{flag},"loans":[{{"no":1,"sum":"300.50"}}]}}"#)
         };
         let holding = |flag: &str, text: &str| {
-            let said = format!("{DEBT}; set debt.end=flag:/{key}; hold {key}{text}");
+            let said = format!("{DEBT}; set debt.end=flag:/{key}; hold {key}{text}; free debt.unread");
             draft(JSON, &[&of("Ann", flag), &of("Bob", flag)], &said)
         };
         holding(unfinished, "").fails("Say what a whole list has");

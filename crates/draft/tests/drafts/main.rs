@@ -3,6 +3,7 @@
 mod answers;
 mod calendars;
 mod charsets;
+mod freedoms;
 mod headers;
 mod json;
 mod limits;
@@ -11,14 +12,17 @@ mod ordinary;
 mod outlines;
 mod periods;
 mod picks;
+mod properties;
 mod redrafts;
 mod repeated;
+mod rulings;
 mod shared;
 mod spellings;
 mod unshared;
 mod upgrades;
+mod whole;
 
-use blindnotary_draft::{Answer, Answers, Draft, Kind, Pointer, Question, Sample, Step};
+use blindnotary_draft::{Answer, Answers, Draft, Kind, Pointer, Question, Sample, Scope, Step};
 use blindnotary_shape::Page;
 use blindnotary_template::Template;
 
@@ -26,6 +30,10 @@ use blindnotary_template::Template;
 const NOW_MS: u64 = 1_799_539_200_000;
 const JSON: &str = "application/json";
 const HTML: &str = "text/html";
+/// After `harmless`, leaves each freedom of an outline open.
+const ASKED: &str = "only when told";
+/// What parts a sample's pages.
+const NEXT_PAGE: char = '\x0c';
 const ONE_REQUEST: &str = r#"{"version": 4, "requests": [{"url": "https://bank.example/"}]}"#;
 
 #[derive(Debug)]
@@ -40,7 +48,8 @@ fn head(content_type: &str) -> Vec<u8> {
 }
 
 /// Drafts from `bodies`. `said` has the author's flags without their dashes, with `; ` between them.
-/// A variant of an outline is called by a part of its text.
+/// A variant of an outline is called by a part of its text, and a freedom by `freedom` and a part of its. Any other
+/// freedom is harmless, unless the author says [`ASKED`].
 fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
     let bodies = Vec::from_iter(bodies.iter().map(|it| it.as_bytes()));
     draft_file(ONE_REQUEST, content_type, &[&bodies], said)
@@ -54,20 +63,23 @@ fn draft_file(file: &str, content_type: &str, bodies: &[&[&[u8]]], said: &str) -
 /// Like [`draft_file`]. The customers take turns in having these `heads`.
 fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &str) -> Outcome {
     let mut answers = Answers::default();
-    let (mut pointers, mut link, mut variants) = (Vec::new(), None, Vec::new());
+    let (mut pointers, mut link, mut variants, mut of) = (Vec::new(), None, Vec::new(), None);
     for (flag, rest) in said.split("; ").filter_map(|it| it.split_once(' ')) {
         let (name, text) = rest.split_once('=').map_or((rest, None), |it| (it.0, Some(it.1.to_owned())));
         let name = name.to_owned();
         let kinds = [Kind::Name, Kind::Text, Kind::Id, Kind::Word, Kind::Date, Kind::Amount];
         match flag {
             "link" => link = Some(name),
+            "of" => of = Some(if name == "above" { "2" } else { "1" }),
+            "typed" => _ = answers.variants.insert(name, Answer::Personal),
+            "silent" => variants.push((rest, None)),
             "hold" => _ = answers.hold.insert(name, text),
             "free" => _ = answers.free.insert(name),
             "keep" => _ = answers.keep.insert(name),
             "omit" => _ = answers.omit.insert(name),
             "skip" => _ = answers.skip.insert(name),
             "harmless" | "personal" | "uncounted" | "later" => {
-                variants.push((rest, flag.parse::<Answer>().unwrap()))
+                variants.push((rest, flag.parse::<Answer>().ok()))
             }
             "set" => _ = answers.set.insert(name, text.unwrap()),
             _ => {
@@ -78,16 +90,15 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
     }
     let mut draft = Draft::new(file, pointers, link.as_deref(), NOW_MS).unwrap();
     for (request, bodies) in bodies.iter().enumerate() {
-        let pages = bodies.iter().zip(heads.iter().cycle()).map(|(&body, head)| Page {
-            head: &head[..],
-            body,
-            cursor: b"",
-        });
-        let samples = Vec::from_iter(pages.map(Sample::from));
+        let samples = Vec::from_iter(bodies.iter().zip(heads.iter().cycle()).map(|(body, head)| {
+            let mut pages = body.split(|&byte| byte == NEXT_PAGE as u8);
+            let page = Page { head: &head[..], body: pages.next().unwrap(), cursor: b"" };
+            Sample { later: pages.collect(), ..page.into() }
+        }));
         loop {
             match draft.shape(request, &samples, &answers) {
                 Ok(Step::Done(_)) => break,
-                Ok(Step::Asks(questions)) if answer(&questions, &variants, &mut answers) => {}
+                Ok(Step::Asks(questions)) if answer(&questions, (&variants, of), &mut answers) => {}
                 Ok(Step::Asks(questions)) => return Outcome::Asks(questions),
                 Err(error) => return Outcome::Fails(error.to_string()),
             }
@@ -102,17 +113,32 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
 }
 
 /// Answers about each variant that has one of these `texts`, and says whether any is new. None has a planted text.
-fn answer(questions: &[Question], texts: &[(&str, Answer)], answers: &mut Answers) -> bool {
-    let before = answers.variants.len();
+/// Whatever stands between rows speaks `of` those that this answer says.
+fn answer(
+    questions: &[Question],
+    (texts, of): (&[(&str, Option<Answer>)], Option<&str>),
+    answers: &mut Answers,
+) -> bool {
+    let before = answers.variants.len() + answers.set.len();
     for question in questions {
+        if let Question::Choice { name, .. } = question {
+            answers.set.extend(of.filter(|_| name.ends_with(".of")).map(|it| (name.clone(), it.to_owned())));
+        }
         let Question::Difference(difference) = question else { continue };
         for variant in &difference.variants {
             let text = if variant.text.is_empty() { "(nothing)" } else { &variant.text };
-            let answer = texts.iter().find(|it| text.contains(it.0) && !text.to_lowercase().contains("qzx"));
-            answers.variants.extend(answer.map(|it| (variant.name.clone(), it.1)));
+            let is_freedom = difference.scope == Scope::Freedom;
+            let is_named = |part: &str| match part.strip_prefix("freedom") {
+                Some(part) => is_freedom && text.contains(part.trim()),
+                None => !is_freedom && text.contains(part),
+            };
+            let answer = texts.iter().find(|it| is_named(it.0) && !text.to_lowercase().contains("qzx"));
+            let granted = (is_freedom && texts.iter().all(|it| it.0 != ASKED)).then_some(Answer::Harmless);
+            let answer = answer.map_or(granted, |it| it.1);
+            answers.variants.extend(answer.map(|it| (variant.name.clone(), it)));
         }
     }
-    answers.variants.len() > before
+    answers.variants.len() + answers.set.len() > before
 }
 
 impl Outcome {

@@ -8,18 +8,18 @@ use blindnotary_template::Template;
 
 use crate::{HTML, Outcome, draft, head};
 
-const FUNDS: &str = "amount funds=$6,000.50; set funds.at_least=5000";
-const DEBT: &str =
+pub const FUNDS: &str = "amount funds=$6,000.50; set funds.at_least=5000";
+pub const DEBT: &str =
     "amount debt=$300.50; set debt.sum_at_most=1000; set debt.end=fewer_than:9; set debt.least=0";
 
-fn page(body: &str) -> String {
+pub fn page(body: &str) -> String {
     format!(
         "<!DOCTYPE html><html><head><title>Bank</title></head><body>{body}<footer>In US dollars</footer></body></html>"
     )
 }
 
 /// A table's rows, with `;` between them and `|` between their cells. One cell alone spans the table.
-fn rows(rows: &str) -> String {
+pub fn rows(rows: &str) -> String {
     let row = |cells: &str| match cells.contains('|') {
         true => format!("<tr><td>{}</td></tr>", cells.replace('|', "</td><td>")),
         false => format!("<tr><th colspan=3>{cells}</th></tr>"),
@@ -27,24 +27,24 @@ fn rows(rows: &str) -> String {
     rows.split(';').filter(|it| !it.is_empty()).map(row).collect()
 }
 
-fn table(cells: &str) -> String {
+pub fn table(cells: &str) -> String {
     page(&format!("<h2>Accounts</h2><table>{}</table>", rows(cells)))
 }
 
-fn drafted(pages: &[String], said: &str) -> Outcome {
+pub fn drafted(pages: &[String], said: &str) -> Outcome {
     draft(HTML, &Vec::from_iter(pages.iter().map(String::as_str)), said)
 }
 
 impl Outcome {
     #[track_caller]
-    fn text(&self) -> &str {
+    pub fn text(&self) -> &str {
         let Self::Wrote(text) = self else { panic!("{self:#?}") };
         text
     }
 
     /// Checks that each of these pages has a proof, with the verdict `changed`.
     #[track_caller]
-    fn changes(&self, bodies: &[&str]) {
+    pub fn changes(&self, bodies: &[&str]) {
         let (template, head) = (Template::parse(self.text()).unwrap(), head(HTML));
         for body in bodies {
             let picked = template.shape().unwrap().pick(&[vec![Page {
@@ -68,10 +68,10 @@ fn accounts() -> [String; 3] {
 const KINDS: &str = "personal Main; harmless Savings; uncounted Loan";
 
 #[test]
-fn each_word_in_which_rows_differ_is_asked_about_and_figures_are_not() {
+fn each_word_in_which_rows_differ_is_asked_about() {
     assert_eq!(
         drafted(&accounts(), FUNDS).asked(),
-        ["Loan", "Savings", "Main", "Car", "Rainy day", "Home", "Roof", "Kids"]
+        ["Loan", "Savings", "Main", "Car", "Kids", "Rainy day", "Home", "Roof"]
     );
     let outcome = drafted(&accounts(), &format!("{FUNDS}; {KINDS}"));
     outcome.judge(
@@ -126,8 +126,9 @@ fn what_goes_with_an_uncounted_text_needs_no_answer_and_makes_another_row_change
     outcome.changes(&[&table("1|Checking|Due|$9,000.00")]);
 
     // Only some loans have this word, so it says nothing of the kind.
-    let samples =
-        samples.map(|it| it.replace("</table>", &format!("{}</table>", rows("1234|Loan|Joint|€5.00"))));
+    let samples = [0, 1].map(|it| {
+        samples[it].replace("</table>", &format!("{}</table>", rows(&format!("123{it}|Loan|Joint|€5.00"))))
+    });
     assert_eq!(drafted(&samples, &format!("{FUNDS}; uncounted Loan")).asked(), ["Due", "Joint"]);
 }
 
@@ -154,7 +155,7 @@ fn a_link_may_have_the_cursor_of_the_next_page() {
         r#"{{"version": 4, "requests": [{{"url": "https://bank.example/", "no_uploads": true, "pages": {paging}}}]}}"#
     );
     let said = format!(
-        "{FUNDS}; id owner=10203; link owner; set owner.pattern=[0-9]{{5}}; id next=k77; harmless (nothing)"
+        "{FUNDS}; id owner=10203; link owner; set owner.pattern=[0-9]{{5}}; id next=k77; harmless (nothing); harmless after; harmless More"
     );
     let outcome = crate::draft_file(&file, HTML, &[&pages.each_ref().map(String::as_bytes)], &said);
     assert!(outcome.text().contains("{maybe}<a href='?after={next}'>More</a>{end}"), "{}", outcome.text());
@@ -223,7 +224,7 @@ fn an_empty_section_may_come_first_or_last() {
 #[test]
 fn a_subheading_that_only_some_lists_have_keeps_later_rows_out() {
     let samples = [table("1101|$6,000.50;1202|$3.00"), table("2101|$5.00;Closed;2202|$6.00;2303|$8.00")];
-    drafted(&samples, &format!("{FUNDS}; uncounted Closed")).judge(
+    drafted(&samples, &format!("{FUNDS}; uncounted Closed; of below")).judge(
         &[&table("1|$9,000.00;Closed;2|$1.00")],
         &[&table("1|$1.00;Closed;2|$1.00;3|$9,000.00"), &table("Closed;3|$9,000.00")],
     );
@@ -253,7 +254,7 @@ fn csv_has_its_titles_its_blank_columns_and_its_sections_held() {
         of(&[("Deposits", "Main;;$6,000.50\nKids;;$1.00"), ("Loans", "Car;;$9.00")]),
         of(&[("Deposits", "\"A;B\";;$7.00")]),
     ];
-    let said = format!("{FUNDS}; personal Main; uncounted Loans; set funds.total=Total");
+    let said = format!("{FUNDS}; personal Main; uncounted Loans; of below; set funds.total=Total");
     draft("text/csv", &[&samples[0], &samples[1]], &said).judge(
         &[&of(&[("Loans", "x;;$1.00"), ("Deposits", "Tom & <Ida>;;$9,000.00")])],
         &[
@@ -294,7 +295,7 @@ fn a_total_that_the_samples_have_never_counts() {
     );
     let first = [table("In all|$6,040.50;Main|$6,000.50;Kids|$40.00"), table("In all|$1.25;Home|$1.25")];
     drafted(&first, &format!("{FUNDS}; personal Main; set funds.total=none")).doubts("funds.place", "In all");
-    drafted(&first, &format!("{FUNDS}; personal Main; uncounted In all")).judge(
+    drafted(&first, &format!("{FUNDS}; personal Main; uncounted In all; set funds.total=none")).judge(
         &[&table("In all|$9,000.00;A|$9,000.00")],
         &[&table("In all|$5,200.00;A|$2,600.00;B|$2,600.00")],
     );
@@ -540,7 +541,9 @@ fn an_uncounted_text_among_personal_ones_is_barred_by_each_of_its_words() {
         table("Rainy day (Savings)|$12.00;Home (Checking)|$3.10;Roof (Loan)|$70.00"),
         table("Kids (Checking)|$41.00"),
     ];
-    let said = format!("{FUNDS}; personal Bills (Checking); uncounted Car (Loan); uncounted Roof (Loan)");
+    let said = format!(
+        "{FUNDS}; personal Bills (Checking); uncounted Car (Loan); uncounted Roof (Loan); set funds.total=none"
+    );
     let loans =
         ["Car (Loan)", "Boat (Loan)", "y (Checking) (LOAN)"].map(|it| table(&format!("{it}|$70,000.00")));
     drafted(&samples, &said)

@@ -33,7 +33,8 @@ fn a_lower_bound_on_all_rows_needs_a_row() {
     let page = |sums: &[&str]| {
         json!(Vec::from_iter(sums.iter().map(|sum| json!({"id": 1, "sum": sum})))).to_string()
     };
-    let said = format!("{FUNDS}; set funds.at_most=9000; set funds.end=fewer_than:9; free rest");
+    let said =
+        format!("{FUNDS}; set funds.at_most=9000; set funds.end=fewer_than:9; free rest; free funds.unread");
     draft(JSON, &[&page(&["6000.50"]), &page(&["70.50"])], &said).judge(&[&page(&["5000"])], &[&page(&[])]);
 }
 
@@ -48,10 +49,10 @@ fn a_limit_takes_every_row_of_an_outer_list_but_those_that_a_word_leaves_out() {
         draft(JSON, &[&page(&["120.50"]), &page(&["1.00"])], &format!("{DEBT}; word kind=loans; {said}"))
     };
     assert_eq!(drafted("free rest").asked(), ["kind.skip", "debt.end2"]);
-    let said = "free rest; set kind.skip=savings; set debt.end2=fewer_than:9";
+    let said = "free rest; set kind.skip=savings; set debt.end2=fewer_than:9; free debt.unread";
     drafted(said).judge(&[&page(&[])], &["[]"]);
     drafted(&format!("{said}; set debt.least2=0")).judge(&["[]"], &[]);
-    drafted("free rest; set kind.skip=savings; set debt.end2=fewer_than:9")
+    drafted("free rest; set kind.skip=savings; set debt.end2=fewer_than:9; free debt.unread")
         .judge(&[&page(&["1.00", "999.00"])], &[&page(&["1.00", "9000.00"])]);
 }
 

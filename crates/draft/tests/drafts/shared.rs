@@ -21,7 +21,7 @@ fn a_limit_on_one_picked_account_is_refused() {
     let several = r#""cards":[{"no":"c7","kind":"credit"}]"#;
     drafted(several, "").fails("Use a page that lists all debts");
     drafted(several, "free 2:debt.picked").fails("Use a page that lists all debts");
-    assert!(matches!(drafted(r#""card":"c7""#, ""), Outcome::Wrote(_)));
+    assert!(matches!(drafted(r#""card":"c7""#, "free 2:debt.unread"), Outcome::Wrote(_)));
 }
 
 #[test]

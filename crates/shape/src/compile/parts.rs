@@ -289,12 +289,11 @@ impl<'a> Parts<'a> {
         let mut held = Vec::new();
         for (key, node) in members.iter().filter(|(_, node)| !node.is_free()) {
             let mark = within.per.filter(|_| node.is_needed()).map(|per| self.mark(per, within));
-            match (lead, mark, self.layout.cursors[self.request]) {
-                (Some(lead), Some(mark), _) => self.layout.follows(lead, mark),
-                (Some(lead), None, Some(cursors)) if is_cursor(node) => {
-                    self.layout.checks.push(Check::Follows { lead, field: cursors.given, but_last: true });
-                }
-                _ => {}
+            lead.zip(mark).into_iter().for_each(|(lead, mark)| self.layout.follows(lead, mark));
+            if let Some((lead, cursors)) =
+                lead.zip(self.layout.cursors[self.request]).filter(|_| is_cursor(node))
+            {
+                self.layout.checks.push(Check::Follows { lead, field: cursors.given, but_last: true });
             }
             let value = self.value(node, within, after)?;
             held.push((within.escapes.text(key), (ending(mark), self.byte(within, b':', value))));
@@ -369,7 +368,7 @@ impl<'a> Parts<'a> {
         let is_counted =
             |per: &Per| matches!(*per, Per::Row(outer) if self.shape.fields_of(outer).next().is_none());
         let mark = ending(within.per.filter(is_counted).map(|per| self.layout.mark(per)));
-        if list.take != Take::One {
+        if list.take != Take::One && !list.in_each {
             let first = self.ways(within, [Way::Byte(close, Label::None, then), Way::Enter(later)]);
             let empty = self.byte(within, b']', then);
             let mut ways = vec![Way::Byte(open, mark, first), Way::Byte(b'[', mark, empty)];
@@ -378,11 +377,15 @@ impl<'a> Parts<'a> {
             }
             return Ok(self.ways(within, ways));
         }
-        // The list can't end before its one row.
+        // The list can't end before a taken row.
         let before = self.ways(within, []);
-        let first = [Way::Pick(taken), other(self, before)?];
+        let first = if list.has_picks() {
+            vec![Way::Pick(taken), other(self, before)?]
+        } else {
+            vec![Way::Enter(taken)]
+        };
         let first = self.ways(within, first);
-        self.close_loop(before, [Way::Byte(b',', Label::None, first)]);
+        self.close_loop(before, [Way::Byte(b',', tally, first)]);
         Ok(self.ways(within, [Way::Byte(open, mark, first)]))
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::{Matched, Row, Value};
 use crate::closed::Sort;
 use crate::escapes::forms;
-use crate::json::{Inside, Json, JsonError, unescape};
+use crate::json::{Inside, Json, JsonError, pointer, unescape};
 use crate::language::{Field, Form, Node, Shape, Take};
 use crate::{Escapes, Fault, MAX_DEPTH, NewName, Unmet};
 
@@ -128,11 +128,11 @@ impl<'a> Walk<'a> {
             }
             // PHP writes an empty object as an empty list.
             (Form::Rows { list, key, row }, Inside::Items(items)) if key.is_none() || items.is_empty() => {
-                self.rows(*list, row, items.iter().map(|item| (None, item)), depth + 1, out);
+                self.rows(*list, row, items.iter().map(|item| (None, item)), depth + 1, out)?;
             }
             (Form::Rows { list, key: Some(key), row }, Inside::Members(members)) => {
                 let rows = members.iter().map(|(name, value)| (Some((&**key, name)), value));
-                self.rows(*list, row, rows, depth + 1, out);
+                self.rows(*list, row, rows, depth + 1, out)?;
             }
             (Form::Quoted(inner), _) if json.quoted().is_some() => {
                 let spelling = json.quoted().unwrap_or_default();
@@ -179,7 +179,7 @@ impl<'a> Walk<'a> {
             Some(_) => return None,
             None => Sort::of(json),
         };
-        node.only_describes(&self.shape.end_flags).then_some(sort)
+        node.only_describes(&self.shape.held).then_some(sort)
     }
 
     fn scalar(&self, form: &Form, json: &Json, out: &mut Matched) -> Result<(), Fault> {
@@ -283,6 +283,9 @@ impl<'a> Walk<'a> {
                 self.shape.veil.check_name(self.span(key)).map_err(unmet)?;
             }
             let Ok(at) = known else {
+                if self.shape.has_tests && self.shape.held.contains(&pointer(&object.place, &name)) {
+                    return Err(Unmet::at(&object.place, Fault::Differs).near(self.offset(key.raw)));
+                }
                 out.new_names.insert(match self.shape.is_closed {
                     true => Sort::of(value).under(&object.place, &name),
                     false => NewName { place: object.place.clone(), name },
@@ -297,7 +300,7 @@ impl<'a> Walk<'a> {
         }
         let missing = expected.iter().filter(|(key, node)| node.is_needed() && !seen.contains(key.as_str()));
         let (changes, missing): (Vec<_>, Vec<_>) =
-            missing.partition(|(_, node)| self.shape.is_closed && node.only_describes(&self.shape.end_flags));
+            missing.partition(|(_, node)| self.shape.is_closed && node.only_describes(&self.shape.held));
         out.new_names.extend(changes.iter().map(|(_, node)| Sort::Absent.at(&node.place)));
         let end = self.offset(&json.raw[json.raw.len() - 1..]);
         missing.first().map_or(Ok(()), |(_, node)| Err(Unmet::at(&node.place, Fault::Missing).near(end)))
@@ -311,7 +314,8 @@ impl<'a> Walk<'a> {
         rows: impl Iterator<Item = (Option<(&'j Node, &'j Json<'j>)>, &'j Json<'j>)>,
         depth: usize,
         out: &mut Matched,
-    ) {
+    ) -> Result<(), Unmet> {
+        let earlier = out.rows.len();
         let skipped = self.shape.lists[list].skips.then(|| row.skipped(self.shape));
         out.ones.extend((self.shape.lists[list].take == Take::One).then_some(list));
         for (key, json) in rows {
@@ -322,6 +326,11 @@ impl<'a> Walk<'a> {
                 taken: self.matched(&pairs, depth),
                 skipped: skipped.as_ref().map(|node| self.matched(&[(node, json)], depth)),
             });
+        }
+        let is_skipped = |row: &Row| row.taken.is_err() && row.skipped.as_ref().is_some_and(Result::is_ok);
+        match self.shape.lists[list].in_each && out.rows[earlier..].iter().all(is_skipped) {
+            true => Err(Unmet::at(&self.shape.lists[list].place, Fault::NoRow)),
+            false => Ok(()),
         }
     }
 }

@@ -24,15 +24,22 @@ pub fn is_unshown(attribute: &Attribute, tag: &Tag, bytes: &[u8], is_near_field:
     let is_unshown = match (attribute.name.as_str(), tag.name.as_str()) {
         // As in `/loans/7`, these may be all that tells the kind of an account.
         _ if may_tell_kind => !is_near_field,
-        ("integrity" | "nonce" | "tabindex" | "target", _)
-        | ("href", "base" | "link")
-        | ("src", "script")
-        | ("d", "path")
-        | ("points", "polygon" | "polyline") => true,
+        ("d", "path") | ("points", "polygon" | "polyline") => true,
         ("content", "meta") => tag.value(bytes, "http-equiv").is_none(),
-        _ => false,
+        (name, tag) => tells_nothing(name, tag),
     };
     is_unshown && attribute.quote.is_some()
+}
+
+/// Whether an `attribute` of this `tag` serves only the browser, so that no value of it says anything of an account.
+pub fn tells_nothing(attribute: &str, tag: &str) -> bool {
+    matches!(
+        (attribute, tag),
+        ("integrity" | "nonce" | "tabindex" | "target", _)
+            | ("href", "base" | "link")
+            | ("src", "script")
+            | ("content", "meta")
+    )
 }
 
 /// White space, at least one byte of it.

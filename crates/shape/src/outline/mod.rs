@@ -38,6 +38,7 @@ pub(crate) mod reader;
 pub mod sample;
 mod search;
 mod skip;
+mod survey;
 mod table;
 mod tree;
 mod twice;

@@ -173,7 +173,7 @@ impl Outline {
         Ok(matched)
     }
 
-    fn matched(&self, shape: &Shape, page: &[u8], reading: &Reading) -> Result<Matched, Unmet> {
+    pub(super) fn matched(&self, shape: &Shape, page: &[u8], reading: &Reading) -> Result<Matched, Unmet> {
         let empty = |parent: Option<usize>| {
             let lists = shape.lists.iter().enumerate().skip(self.written.first_list);
             let ones = lists.filter(|(_, it)| {

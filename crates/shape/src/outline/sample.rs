@@ -7,6 +7,7 @@ use blindnotary_text::Charset;
 use super::cut::context::Context;
 use super::cut::{self, Cut, Element, Inside, Refusal, Siblings};
 use super::defaults::is_unshown;
+pub use super::defaults::tells_nothing;
 use super::write::Writer;
 use crate::Veiled;
 use crate::veil::Veil;

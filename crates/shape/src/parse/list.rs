@@ -18,6 +18,9 @@ pub fn parse<'a>(source: &Source<'a>, shape: &Shape) -> Result<(List, Option<Sou
     if list.take != Take::One {
         list.or_null = object.optional("or_null", Source::flag)?.unwrap_or(false);
     }
+    if matches!(list.take, Take::All(_)) && shape.is_closed && !list.or_null {
+        list.in_each = object.optional("in_each", Source::flag)?.unwrap_or(false);
+    }
     object.finish().map(|()| (list, evidence))
 }
 
@@ -47,6 +50,7 @@ pub fn take_from<'a>(
         distinct: None,
         skips: false,
         or_null: false,
+        in_each: false,
         own_picks: 0,
     };
     if take != Take::One {

@@ -61,6 +61,7 @@ impl Shape {
             fields,
             lists: Vec::new(),
             end_flags: Vec::new(),
+            held: Vec::new(),
             text,
             has_one_login: false,
             has_tests: true,
@@ -155,7 +156,7 @@ impl Shape {
         if let Some(open) = ["markup", "csv"].iter().find_map(|&key| object.members.get(key)) {
             open.require(!self.is_closed, "version 4 reads markup and CSV by an `outline`")?;
         }
-        let body = if let Some(body) = frozen(self, source, (&mut object, &content_type), &mut paging)? {
+        let mut body = if let Some(body) = frozen(self, source, (&mut object, &content_type), &mut paging)? {
             Body::Frozen(body)
         } else if let Some(lines) = object.members.remove("outline") {
             lines.require(self.is_closed, "an outline needs \"version\": 4")?;
@@ -171,6 +172,12 @@ impl Shape {
             let node = skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?;
             Body::Json(skeleton::guarded(node, &mut object)?)
         };
+        if let Body::Json(node) | Body::Outline(Outline { json: Some(node), .. }) = &mut body
+            && self.is_closed
+        {
+            self.held.extend(self.end_flags.clone());
+            self.held.extend(object.optional("held", |it| skeleton::hold(node, it))?.into_iter().flatten());
+        }
         if self.edition > Edition::V5 {
             let checked = check_charset(&content_type, charset, &body);
             checked.map_err(|cause| ShapeError::new(&format!("{}/content_type", source.place), cause))?;
@@ -373,6 +380,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         escapes: escapes.unwrap_or(Escapes::Url),
         is_proved: false,
         ends: false,
+        is_needed: false,
     }))
 }
 

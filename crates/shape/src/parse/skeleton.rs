@@ -69,6 +69,30 @@ pub fn guarded(node: Node, request: &mut Object) -> Result<Node, ShapeError> {
     Ok(Node { place: source.place, form })
 }
 
+/// The places of `root` that its request has under `held`, with all inside them. A cursor's key is then needed.
+pub fn hold(root: &mut Node, held: &Source) -> Result<Vec<String>, ShapeError> {
+    let start = if let Form::Guarded(_, inner) = &root.form { &inner.place } else { &root.place }.clone();
+    let mut places = Vec::new();
+    for source in held.items(MAX_ITEMS)? {
+        let (place, mut is_known) = (start.clone() + &source.text()?, false);
+        let outer = place.rsplit_once('/').map(|it| it.0);
+        root.visit(&mut |node| {
+            is_known |=
+                node.place == place || Some(&*node.place) == outer && matches!(node.form, Form::Object(_));
+            places.extend(node.place.starts_with(&format!("{place}/")).then(|| node.place.clone()));
+            if let Form::Cursor(cursor) = &mut node.form {
+                cursor.is_needed |= node.place == place;
+            }
+        });
+        source.require(
+            is_known,
+            "expected a pointer into `json`, or to a key that one of its objects must lack",
+        )?;
+        places.push(place);
+    }
+    Ok(places)
+}
+
 struct Parser<'a> {
     shape: &'a mut Shape,
     /// The lists that haven't been met yet, by their places in the skeleton, with their indices.

@@ -4,12 +4,24 @@ use blindnotary_draft::{Answer, Answers, Difference, Scope, Variant};
 
 use crate::{failure::Failure, output::escape};
 
-pub const MEANINGS: &str = "The samples differ in the places below. Say what each text is:
+const MEANINGS: &str = "The samples differ in the places below. Say what each text is:
   harmless   The bank's words, which change no field's meaning. Any page may have them there.
   personal   A customer's own, such as a nickname. Any text may stand there, or for a number any number.
   uncounted  The bank's words, which keep an amount from counting, such as \"Loan\" or \"Closed\".
   later      Likewise, and no later row counts either, as under a subheading.
+A # stands for any figure, and … for texts that are asked about by themselves.
 Harmless and uncounted texts enter the template, which every borrower gets.";
+
+const FREEDOMS: &str =
+    "The template would also accept the following, though no sample has all of it. Say of each:
+  harmless   Whatever a page has there, every field means the same. `personal` says that too.
+  uncounted  Something there may tell a loan, another currency or a debt. The draft then allows only what the
+             samples have, and asks about that.";
+
+/// What the answers to a `difference` mean.
+pub fn meanings(difference: &Difference) -> &'static str {
+    if difference.scope == Scope::Freedom { FREEDOMS } else { MEANINGS }
+}
 
 const ANSWERS: [Answer; 4] = [Answer::Harmless, Answer::Personal, Answer::Uncounted, Answer::Later];
 
@@ -20,6 +32,7 @@ pub fn describe(difference: &Difference, call: impl Fn(usize, &Variant) -> Strin
         Scope::Row => "uncounted: the row doesn't count",
         Scope::Section => "uncounted: no row of the section counts",
         Scope::Page => "outside the rows; uncounted: such a page is `changed`",
+        Scope::Freedom => "uncounted: only what the samples have",
     };
     let names = Vec::from_iter(variants.iter().enumerate().map(|(index, it)| call(index, it)));
     let width = names.iter().map(|it| it.chars().count()).max().unwrap_or(0);

@@ -112,11 +112,12 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             if let Err(error) = template.check_shows_no_login() {
                 output.note(format_args!("warning: it can't be signed: {error}"));
             }
-            describe(
-                &template,
-                &format!("{} has no mistakes.{}", file.display(), advice(&template, &file)),
-                output,
-            )
+            let headline = format!("{} has no mistakes.{}", file.display(), advice(&template, &file));
+            let (mut report, mut lines) = description(&template, &headline, output);
+            let freedoms = blindnotary_draft::freedoms(&template);
+            lines.extend(freedoms.iter().map(|it| format!("A page may have: {it}")));
+            report["freedoms"] = freedoms.into();
+            print(&report, &lines, output)
         }
         Command::Sign { file, key, signed } => {
             let signed = signed.as_ref().unwrap_or(&file);
@@ -231,6 +232,16 @@ fn mistaken(path: &Path, mistakes: &Mistakes) -> Failure {
 }
 
 fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), Failure> {
+    let (report, lines) = description(template, headline, output);
+    print(&report, &lines, output)
+}
+
+fn print(report: &serde_json::Value, lines: &[String], output: &Output) -> Result<(), Failure> {
+    output.result(report, lines.iter().map(|line| escape(line)).collect::<Vec<_>>().join("\n"))
+}
+
+/// What a template proves, for a script and in lines for a person.
+fn description(template: &Template, headline: &str, output: &Output) -> (serde_json::Value, Vec<String>) {
     let given = template.missing(&Default::default());
     let declared = Vec::from_iter(template.shape().into_iter().flat_map(|shape| shape.fields()));
     let held = template.shape().map(|shape| shape.constants()).unwrap_or_default();
@@ -288,7 +299,7 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
         "only_genuine": template.obstacles(),
         "key": signer.map(|key| key.to_string()),
     });
-    output.result(&report, lines.iter().map(|line| escape(line)).collect::<Vec<_>>().join("\n"))
+    (report, lines)
 }
 
 /// The holes' values: from the `pasted` request, or without one from curl's `flags`, and then from `--var`.

@@ -2,7 +2,7 @@
 
 use std::io::BufRead;
 
-use blindnotary_draft::{Answer, Answers, Beside, Difference, Question};
+use blindnotary_draft::{Answer, Answers, Beside, Difference, Question, Scope};
 
 use super::differences;
 use crate::{
@@ -40,12 +40,17 @@ pub fn for_script(questions: &[Question]) -> String {
             ));
         }
     }
-    let places =
-        Vec::from_iter(places(questions).map(|it| differences::describe(it, |_, it| it.name.clone())));
-    if !places.is_empty() {
+    if let Some(first) = places(questions).next() {
+        let places =
+            Vec::from_iter(places(questions).map(|it| differences::describe(it, |_, it| it.name.clone())));
         let how = "Answer with --harmless, --personal, --uncounted and --later, which take NAME,NAME. One personal text \
                    settles its whole place, and one uncounted text the others that go with it.";
-        paragraphs.push(format!("{}\n\n{}\n\n{how}", differences::MEANINGS, places.join("\n")));
+        let how = if first.scope == Scope::Freedom {
+            "Answer with --harmless and --uncounted, which take NAME,NAME."
+        } else {
+            how
+        };
+        paragraphs.push(format!("{}\n\n{}\n\n{how}", differences::meanings(first), places.join("\n")));
     }
     let (values, texts) = (values(questions), texts(questions));
     if !values.is_empty() {
@@ -73,9 +78,9 @@ pub fn ask(
         line.map(|line| line.trim().to_owned())
             .ok_or_else(|| Failure::usage("nothing is written while a question is open"))
     };
-    if places(questions).next().is_some() {
-        if answers.variants.is_empty() {
-            output.note(format_args!("\n{}", differences::MEANINGS));
+    if let Some(first) = places(questions).next() {
+        if answers.variants.is_empty() || first.scope == Scope::Freedom {
+            output.note(format_args!("\n{}", differences::meanings(first)));
         }
         // A row that doesn't count settles the other places in which it differs.
         let barred = |answers: &Answers| {

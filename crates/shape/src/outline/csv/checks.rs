@@ -50,7 +50,7 @@ impl Sequence {
             if shape.lists[*list].most_tallied().is_none() {
                 continue;
             }
-            if self.nodes.len() > 1 && !matches!(self.nodes[0].form, Form::Element { .. }) {
+            if self.nodes.len() > 1 && !self.starts_with_line() {
                 return Err(
                     "a list of all that other lines follow needs one before it too, such as the titles",
                 );
@@ -62,6 +62,16 @@ impl Sequence {
             }
         }
         Ok(())
+    }
+
+    /// Whether it starts with a line that is no counted row, or with sections that each do.
+    fn starts_with_line(&self) -> bool {
+        match self.nodes.first().map(|it| &it.form) {
+            Some(Form::Rows { list: None, kinds, .. } | Form::Choice(kinds)) => {
+                kinds.iter().all(Self::starts_with_line)
+            }
+            form => matches!(form, Some(Form::Element { .. })),
+        }
     }
 
     /// Whether every file ends with a line that has no field, and whose first word starts no other line.

@@ -76,6 +76,8 @@ pub struct Holes {
     pub within: Within,
     pub charset: Charset,
     pub escapes: Escapes,
+    /// Whether an amount can't be below zero.
+    pub is_unsigned: bool,
 }
 
 impl Holes {
@@ -184,7 +186,11 @@ impl Holes {
             Kind::Id => (false, field.pattern.is_none()),
             Kind::Date { .. } | Kind::Amount { .. } => (false, false),
         };
-        let machine = machine(spelling::value(field, self.escapes))?;
+        let mut spelled = field.clone();
+        if let Kind::Amount { like, .. } = &mut spelled.kind {
+            like.signs.retain(|sign| !(self.is_unsigned && sign.is_negative));
+        }
+        let machine = machine(spelling::value(&spelled, self.escapes))?;
         let table =
             self.trimmed(|state, byte| machine.step(state, byte), |state| machine.accepts(state).is_some());
         let is_blind = matches!(field.kind, Kind::Name | Kind::Text) || field.may_cover_secret();

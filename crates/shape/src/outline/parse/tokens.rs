@@ -248,6 +248,7 @@ impl Parser<'_> {
 
     /// Whether the hole `name` could hide a word from the lender, if a cheater moved it within its text.
     fn may_hide_word(&self, name: &str, hole: &Hole, around: &Around) -> bool {
+        let name = name.strip_prefix("unsigned ").unwrap_or(name);
         let of_name =
             self.shape.fields.iter().find(|it| it.name == name.strip_prefix("like ").unwrap_or(name));
         match of_name.filter(|_| hole.role.is_field() || name.starts_with("like ")) {
@@ -268,7 +269,11 @@ impl Parser<'_> {
     }
 
     fn hole(&mut self, name: &str, within: Within, around: &Around) -> Result<Hole, String> {
-        let holes = Holes { within, charset: self.charset, escapes: self.escapes };
+        let unsigned =
+            name.strip_prefix("unsigned ").filter(|it| it.starts_with("like ") || it.starts_with("amount "));
+        let holes =
+            Holes { within, charset: self.charset, escapes: self.escapes, is_unsigned: unsigned.is_some() };
+        let name = unsigned.unwrap_or(name);
         let (keyword, rest) = name.split_once(' ').unwrap_or((name, ""));
         if let Some(words) = name.strip_prefix("text but ") {
             let picks = around.list.is_some_and(|list| !matches!(self.shape.lists[list].take, Take::All(_)));

@@ -1,0 +1,231 @@
+//! The last step of a draft, which sees all requests and all pages of all samples.
+//!
+//! It narrows the template as far as the samples allow, and then asks about whatever could still contradict its claim.
+
+use blindnotary_shape::{Declared, Page, Peek, Shape, Unmet};
+use blindnotary_template::Template;
+use serde_json::{Value, json};
+
+use crate::{
+    Answers, Beside, Draft, Error, Kind, Pointer, Result, file,
+    interview::Interview,
+    totals,
+    unread::{self, Unread},
+};
+
+/// One page of a sample.
+pub struct Kept {
+    pub request: usize,
+    pub customer: usize,
+    pub head: Vec<u8>,
+    pub body: Vec<u8>,
+}
+
+impl Kept {
+    fn page(&self) -> Page<&[u8]> {
+        Page { head: &self.head, body: &self.body, cursor: b"" }
+    }
+}
+
+/// A template while it is being narrowed.
+struct Narrowing<'d> {
+    file: Value,
+    pages: &'d [Kept],
+    /// What it read in each of those at first.
+    readings: Vec<Result<Peek, Unmet>>,
+}
+
+fn readings(template: &Template, pages: &[Kept]) -> Vec<Result<Peek, Unmet>> {
+    let read = |shape: &Shape| Vec::from_iter(pages.iter().map(|it| shape.peek(it.request, &it.page())));
+    template.shape().map(read).unwrap_or_default()
+}
+
+impl Narrowing<'_> {
+    /// Makes an `edit` if every sample still reads the same with it, and says whether that is so.
+    fn attempt(&mut self, edit: impl FnOnce(&mut Value)) -> bool {
+        let mut file = self.file.clone();
+        edit(&mut file);
+        let fits = file::without_bounds(&file.to_string())
+            .is_ok_and(|it| readings(&it, self.pages) == self.readings);
+        if fits {
+            self.file = file;
+        }
+        fits
+    }
+
+    /// Lets no slot of an outline have an amount below zero, unless a sample has one there. Each of the `slots` is a
+    /// pointer to a line and an offset in that, and the last comes first.
+    fn drop_signs(&mut self, slots: &[(String, usize)]) {
+        let edit = |file: &mut Value| {
+            for (line, at) in slots {
+                if let Some(Value::String(line)) = file.pointer_mut(line) {
+                    line.insert_str(at + 1, "unsigned ");
+                }
+            }
+        };
+        if !slots.is_empty() && !self.attempt(edit) && slots.len() > 1 {
+            let (first, second) = slots.split_at(slots.len() / 2);
+            [first, second].into_iter().for_each(|half| self.drop_signs(half));
+        }
+    }
+}
+
+impl Draft {
+    /// Narrows the closed `file`, and puts the last doubts to the author.
+    pub(crate) fn review_whole<'a>(
+        &self,
+        file: &mut Value,
+        answers: &'a Answers,
+    ) -> Result<Vec<Interview<'a>>> {
+        let whole = self.with_fields(file)?;
+        let template = file::without_bounds(&whole.to_string());
+        let template = template.map_err(|error| Error(format!("no template can say this: {error}")))?;
+        let Some(shape) = template.shape() else { return Ok(Vec::new()) };
+        let mut interviews =
+            Vec::from_iter((0..self.old.len()).map(|it| Interview::new(answers, it, self.fields.clone())));
+        let declared = Vec::from_iter(shape.fields());
+        let mut narrowing =
+            Narrowing { file: whole, pages: &self.pages, readings: readings(&template, &self.pages) };
+
+        let mut figures = self.unread.clone();
+        for (request, interview) in interviews.iter().enumerate() {
+            let pages =
+                self.pages.iter().filter(|it| it.request == request && self.roots.contains_key(&request));
+            let (customers, bodies): (Vec<_>, Vec<_>) = pages.map(|it| (it.customer, &it.body[..])).unzip();
+            for freedom in
+                shape.freedoms(request, &bodies).iter().filter(|it| !it.place.contains("/outline/"))
+            {
+                if freedom.uses.is_empty() && !bodies.is_empty() {
+                    return Err(Error(format!(
+                        "the template would free {}, though no sample has it",
+                        freedom.path
+                    )));
+                }
+                figures.push(Unread::of_json(interview, freedom, &customers));
+            }
+        }
+        for pointer in self.pointers.iter().filter(|it| !self.is_cursor(&it.name)) {
+            let (request, name) = (self.placed[&pointer.name], &pointer.name);
+            let interview = &mut interviews[request];
+            self.review_tie(interview, pointer, &declared)?;
+            if pointer.kind == Kind::Amount && interview.is_capped(name) {
+                unread::review(interview, pointer, &figures)?;
+                self.hold_sign(interview, shape, name, &mut narrowing.file["fields"][name]);
+                self.hold_lists(interview, pointer, &mut narrowing)?;
+            }
+        }
+        if interviews.iter().all(|it| it.questions.is_empty()) && interviews[0].has_limit() {
+            narrowing.drop_signs(&self.amount_slots(file));
+        }
+        *file = narrowing.file;
+        Ok(interviews)
+    }
+
+    /// Asks about a field whose row the borrower picks apart from every amount. What that row holds, such as a kind of
+    /// account, may then be another account's too.
+    fn review_tie(&self, interview: &mut Interview, field: &Pointer, declared: &[Declared]) -> Result<()> {
+        let amounts = Vec::from_iter(self.pointers.iter().filter(|it| it.kind == Kind::Amount));
+        let Some(own) = declared.iter().find(|it| it.name == field.name) else { return Ok(()) };
+        let row = Vec::from_iter(own.tied.iter().chain([&own.name]));
+        let is_tied = |amount: &&Pointer| {
+            let fills_hole =
+                |id: &&String| self.file["link"] != **id && self.sends(self.placed[&amount.name], id);
+            row.contains(&&amount.name) || row.iter().any(fills_hole)
+        };
+        // An id says nothing by itself, and another field of its row has its own question.
+        let says_something =
+            field.kind != Kind::Id || own.tied.is_empty() && self.holding.contains(&field.name);
+        interview.settle(&format!("{}.apart", field.name));
+        match amounts.first() {
+            Some(amount) if own.is_picked && says_something && !amounts.iter().any(is_tied) => {
+                interview.doubt_tie(field, amount)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Bounds the limited `field` by zero too, if no sample has an amount beyond that. A deposit would cancel debts.
+    fn hold_sign(&self, interview: &Interview, shape: &Shape, name: &str, field: &mut Value) {
+        let offers = self.pages.iter().filter(|it| it.request == interview.request);
+        let offers = Vec::from_iter(offers.flat_map(|it| shape.offers(it.request, &it.page())));
+        let has =
+            |sign: i128| offers.iter().any(|it| it.field == name && totals::amount(it).signum() == sign);
+        let key = match (interview.upper_bound(name), interview.has_lower_bound(name)) {
+            (Some(0.0..), false) if !has(-1) => "at_least",
+            (None, true) if !has(1) && interview.limits_total(name) => "at_most",
+            _ => return,
+        };
+        field[key] = "0".into();
+    }
+
+    /// Makes each list of JSON around a limited `field` end, and give its amounts, only as the samples' do.
+    fn hold_lists(
+        &self,
+        interview: &mut Interview,
+        field: &Pointer,
+        narrowing: &mut Narrowing,
+    ) -> Result<()> {
+        let index = interview.request;
+        let request = narrowing.file["requests"][index].clone();
+        let cursor = request["pages"]["cursor"].as_str().and_then(|it| pointer_to(&request["json"], it));
+        if let Some(cursor) = cursor {
+            narrowing.attempt(|file| {
+                let held = request["held"].as_array().into_iter().flatten().cloned();
+                file["requests"][index]["held"] = held.chain([json!(cursor)]).collect();
+            });
+        }
+        let own = pointer_to(&request["json"], &field.name).unwrap_or_default();
+        let lists = request["lists"].as_object().into_iter().flatten().map(|it| it.0);
+        let lists = Vec::from_iter(lists.filter(|it| own.starts_with(&format!("{it}/"))));
+        let [_, .., innermost] = lists[..] else { return Ok(()) };
+        let question = format!("{}.empty", field.name);
+        interview.settle(&question);
+        if interview.is_freed(&question) {
+            return Ok(());
+        }
+        if narrowing.attempt(|file| file["requests"][index]["lists"][innermost]["in_each"] = true.into()) {
+            interview.notes.push(format!(
+                "A page is refused if an outer row gives no {}. If that means that nothing is owed, add --free {}.",
+                field.name,
+                interview.full_name(&question)
+            ));
+            return Ok(());
+        }
+        interview.doubt(
+            Beside::of_rows(question, field.text.clone(), Vec::new()),
+            &format!("an outer row that gives no {} counts as nothing owed, as in some sample", field.name),
+            "draft without that customer, who then gets no proof",
+        )
+    }
+
+    /// Each slot for an amount in the outlines of `file`: the pointer to its line and its offset there, last first.
+    fn amount_slots(&self, file: &Value) -> Vec<(String, usize)> {
+        let amounts = self.pointers.iter().filter(|it| it.kind == Kind::Amount);
+        let starts =
+            Vec::from_iter(amounts.map(|it| format!("{{like {}}}", it.name)).chain(["{amount ".to_owned()]));
+        let mut slots = Vec::new();
+        for (request, keys) in file::requests(file).iter().enumerate() {
+            for (number, line) in keys["outline"].as_array().into_iter().flatten().enumerate() {
+                let line = line.as_str().unwrap_or_default();
+                let offsets = line
+                    .match_indices('{')
+                    .filter(|it| starts.iter().any(|start| line[it.0..].starts_with(start)));
+                slots.extend(offsets.map(|it| (format!("/requests/{request}/outline/{number}"), it.0)));
+            }
+        }
+        slots.reverse();
+        slots
+    }
+}
+
+/// The JSON pointer to the field `name` in a `skeleton`.
+fn pointer_to(skeleton: &Value, name: &str) -> Option<String> {
+    let inside = |(key, value): (String, &Value)| {
+        Some(blindnotary_shape::json::pointer("", &key) + &pointer_to(value, name)?)
+    };
+    match skeleton {
+        Value::Object(members) => members.iter().map(|it| (it.0.clone(), it.1)).find_map(inside),
+        Value::Array(items) => items.iter().enumerate().map(|it| (it.0.to_string(), it.1)).find_map(inside),
+        _ => (*skeleton == format!("{{{name}}}")).then(String::new),
+    }
+}

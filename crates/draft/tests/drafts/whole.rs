@@ -1,0 +1,207 @@
+//! A claim accounts for all pages of all samples, and for all requests.
+
+use blindnotary_shape::{Page, Pick, public_headers};
+use blindnotary_template::Template;
+use serde_json::{Value, json};
+
+use crate::{
+    JSON, NEXT_PAGE, Outcome, draft, draft_file, head,
+    outlines::{DEBT, drafted, page, rows, table},
+};
+
+const OWED: &str =
+    "name holder=Ann; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=fewer_than:9; free rest";
+const OWNER: &str = "id owner=10203; link owner; set owner.pattern=[0-9]{5}; free rest";
+
+fn of_json(pages: [Value; 2], said: &str) -> Outcome {
+    draft(JSON, &[&pages[0].to_string(), &pages[1].to_string()], said)
+}
+
+/// A draft of a request with this `paging`, from each customer's pages.
+fn paged(paging: Value, customers: [Vec<Value>; 2], said: &str) -> Outcome {
+    let url =
+        if paging.is_object() { "https://bank.example/" } else { "https://bank.example/?page={{page}}" };
+    let file = json!({"version": 4, "requests": [{"url": url, "pages": paging, "no_uploads": true}]});
+    let bodies = customers
+        .map(|pages| Vec::from_iter(pages.iter().map(Value::to_string)).join(&NEXT_PAGE.to_string()));
+    draft_file(
+        &file.to_string(),
+        JSON,
+        &[&bodies.each_ref().map(String::as_bytes)],
+        &format!("{OWNER}; {said}"),
+    )
+}
+
+fn by_cursor() -> Value {
+    json!({"cursor": "next", "most": 3, "url": "https://bank.example/?after={{next}}"})
+}
+
+impl Outcome {
+    /// Checks that the compiled readers take the `honest` page, and refuse each of the `others` whichever of its
+    /// objects are picked.
+    #[track_caller]
+    fn proves(&self, honest: &str, others: &[&str]) {
+        self.judge(&[honest], others);
+        let (template, head) = (Template::parse(self.text()).unwrap(), head(JSON));
+        let (shape, compiled) = (template.shape().unwrap(), template.compiled().unwrap());
+        let pages = |body| vec![vec![Page { head: &head[..], body: str::as_bytes(body), cursor: b"" }]];
+        let picks = shape.pick(&pages(honest)).unwrap();
+        let shown = compiled.shown(&shape.read(&pages(honest), &picks).unwrap());
+        let claim = compiled.claim(&[vec![public_headers(&head).unwrap()]], &shown, u64::MAX).unwrap();
+        let is_taken = |body, picks: &[Pick]| {
+            claim
+                .reading
+                .interpret(&compiled.texts(pages(body)), &compiled.picks(&pages(body), picks))
+                .is_ok()
+        };
+        assert!(is_taken(honest, &picks));
+        for body in others {
+            let starts = Vec::from_iter(body.match_indices('{').map(|it| Pick { page: 0, offset: it.0 }));
+            for chosen in 0..1 << starts.len() {
+                let picks =
+                    Vec::from_iter((0..starts.len()).filter(|it| chosen >> it & 1 == 1).map(|it| starts[it]));
+                assert!(!is_taken(body, &picks), "{body} {picks:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_limit_shows_every_figure_that_it_leaves_out() {
+    let columns = [table("Visa|$300.50|$0.00;Gold|$1.00|$450.00"), table("Visa|$2.00|$1,299.00")];
+    drafted(&columns, &format!("{DEBT}; harmless Gold")).doubts("debt.unread", "$1,299.00");
+
+    let of = |sums: &str, whole: &str, payees: &str| {
+        let payments = String::from_iter(
+            payees.chars().map(|it| format!("<li><i>{it}{it}</i><b>$1.{}</b></li>", 10 + it as u8 % 90)),
+        );
+        page(&format!(
+            "<table>{}</table><div><h3>Card</h3><p>{whole}</p></div><ul>{payments}</ul>",
+            rows(sums)
+        ))
+    };
+    let samples = [of("1101|$300.50;1202|$1.00", "450", "abcdefgh"), of("2101|$2.00", "1299", "ijklmnopq")];
+    drafted(&samples, &format!("{DEBT}; personal aa")).doubts("debt.unread", "1299 in: Card");
+
+    let inside =
+        |name: &str| json!({"name": name, "cards": [{"owed": "300.50", "plans": [{"owed": "70.00"}]}]});
+    of_json([inside("Ann"), inside("Bob")], OWED).doubts("debt.unread", "70.00 in: cards.plans.owed");
+}
+
+#[test]
+fn a_limit_shows_the_figures_of_other_requests() {
+    let file = r#"{"version": 4, "requests": [{"url": "https://bank.example/a"}, {"url": "https://bank.example/b"}]}"#;
+    let pages = [r#""loans":[{"no":"a","sum":"300.50"}]"#, r#""card":"450.00""#]
+        .map(|rest| ["10203", "40506"].map(|id| format!(r#"{{"id":"{id}",{rest}}}"#)));
+    let [first, second] = &pages.each_ref().map(|it| it.each_ref().map(String::as_bytes));
+    let said = format!("{OWNER}; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=fewer_than:9");
+    draft_file(file, JSON, &[first, second], &said).doubts("debt.unread", "450.00");
+}
+
+#[test]
+fn under_a_limit_no_amount_has_a_sign_that_the_samples_lack() {
+    let samples = [table("Loan|$300.50;Savings|$9.00"), table("Loan|$1.00;Loan|$2.00;Savings|$3.50")];
+    let said = format!("{DEBT}; uncounted Savings; free debt.unread");
+    let overdrawn = table("Loan|$1.00;Savings|-$30,000.00");
+    drafted(&samples, &said).judge(
+        &[&table("Loan|$1.00;Savings|$30,000.00")],
+        &[&overdrawn, &table("Loan|$9,000.00;Loan|-$8,500.00")],
+    );
+    drafted(&samples.map(|it| it.replace("$3.50", "-$3.50")), &said).judge(&[&overdrawn], &[]);
+}
+
+#[test]
+fn an_amount_on_the_far_side_of_zero_in_any_sample_is_doubted() {
+    let of = |name: &str, sum: &str| json!({"name": name, "cards": [{"no": "a", "sum": sum}]});
+    of_json([of("Ann", "300.50"), of("Bob", "-812.25")], &OWED.replace("sum_at_most", "at_most"))
+        .doubts("debt.below_zero", "-812.25");
+    of_json([of("Ann", "300.50"), of("Bob", "1.00")], &OWED.replace("sum_at_most=", "sum_at_least=-"))
+        .doubts("debt.above_zero", "300.50");
+}
+
+#[test]
+fn each_outer_row_gives_an_amount_unless_the_author_says_otherwise() {
+    let loan = |kinds: &str| json!({"no": "a", "sums": Vec::from_iter(kinds.split_whitespace().map(|it| json!({"kind": it, "sum": "300.50"})))});
+    let of = |name: &str, loans: &[&str]| json!({"name": name, "loans": Vec::from_iter(loans.iter().map(|it| loan(it)))});
+    let said = format!(
+        "{OWED}; word kind=booked; set kind.skip=expected; set debt.end2=fewer_than:9; free debt.unread"
+    );
+    let both = "booked expected";
+    let lacking = [of("Cy", &[both, "expected"]), of("Cy", &["", both]), of("Cy", &["expected"])]
+        .map(|it| it.to_string());
+    of_json([of("Ann", &[both]), of("Bob", &[both, both])], &said).proves(
+        &of("Cy", &["expected booked", "booked"]).to_string(),
+        &lacking.each_ref().map(String::as_str),
+    );
+    let samples = [of("Ann", &[both]), of("Bob", &[both, ""])];
+    of_json(samples.clone(), &said).doubts("debt.empty", "");
+    of_json(samples, &format!("{said}; free debt.empty")).judge(&[&lacking[1]], &[]);
+}
+
+#[test]
+fn a_list_ends_without_its_cursors_key_only_if_a_samples_does() {
+    let of = |id: &str, next: Option<Value>| {
+        let mut page = json!({"id": id, "loans": [{"no": "a", "sum": "300.50"}]});
+        next.into_iter().for_each(|next| page["next"] = next);
+        page
+    };
+    let drafted = |last: Option<Value>| {
+        let customers =
+            [vec![of("10203", Some("k3".into())), of("10203", last.clone())], vec![of("40506", last)]];
+        paged(
+            by_cursor(),
+            customers,
+            "id next=k3; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=cursor; keep next",
+        )
+    };
+    let (with_key, without) = (of("70809", Some(Value::Null)).to_string(), of("70809", None).to_string());
+    drafted(Some(Value::Null)).proves(&with_key, &[&without]);
+    drafted(None).proves(&without, &[]);
+}
+
+#[test]
+fn doubts_see_later_pages() {
+    let of = |id: &str, rows: &[(&str, &str)], next: Value| json!({"id": id, "next": next, "rows": Vec::from_iter(rows.iter().map(|it| json!({"label": it.0, "sum": it.1})))});
+    let customers = |last: (&str, &str), next: Value| {
+        let first = of("10203", &[("a", "300.50"), ("b", "4.00")], next);
+        [vec![first, of("10203", &[last], Value::Null)], vec![of("40506", &[("c", "1.00")], Value::Null)]]
+    };
+    let funds = "amount funds=300.50; set funds.at_least=200; set funds.list2=2";
+    paged(3.into(), customers(("Total", "304.50"), Value::Null), funds).doubts("funds.place", "Total");
+    paged(3.into(), customers(("d", "7.00"), Value::Null), funds).text();
+    let debt = "id next=k3; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=cursor";
+    paged(by_cursor(), customers(("d", "-900.00"), "k3".into()), debt).doubts("debt.offset", "-900.00");
+}
+
+#[test]
+fn whatever_is_picked_apart_from_the_amount_is_doubted_and_reported() {
+    let funds = "name holder=Ann; amount funds=6000.50; set funds.at_least=5000; free rest";
+    let people = |name: &str| json!([{"id": "a7", "kind": "Savings", "name": name}]);
+    let sums = json!([{"of": "a7", "sum": "6000.50"}]);
+    let pages = ["Ann", "Bob"].map(|name| json!({"accounts": people(name), "sums": sums}));
+    of_json(pages.clone(), &format!("{funds}; hold accounts.kind")).doubts("holder.apart", "");
+    let accepted = Template::parse(of_json(pages, &format!("{funds}; free holder.apart")).text()).unwrap();
+    assert!(accepted.shape().unwrap().fields().all(|it| it.sentence.contains("picked apart from")));
+
+    let of_two = |second: &str, said: &str| {
+        let requests = json!([{"url": "https://bank.example/a"}, {"url": second, "no_uploads": true}]);
+        let file = json!({"version": 4, "link_by_login": true, "requests": requests}).to_string();
+        let first = ["Ann", "Bob"].map(|name| people(name).to_string());
+        let second = ["6000.50", "1.00"].map(|sum| sums.to_string().replace("6000.50", sum));
+        let [first, second] = &[&first, &second].map(|it| it.each_ref().map(String::as_bytes));
+        draft_file(&file, JSON, &[first, second], &format!("{funds}; hold kind; {said}"))
+    };
+    of_two("https://bank.example/b", "").doubts("holder.apart", "");
+    of_two("https://bank.example/b/{{account}}", "id account=a7").text();
+}
+
+#[test]
+fn a_total_over_accounts_takes_one_amount_of_each() {
+    let account = |id: &str, sum: &str| json!({"id": id, "sums": [{"on": "2027-01-08", "sum": sum}, {"on": "2027-01-09", "sum": "2600.00"}]});
+    let of = |name: &str, ids: &[&str]| json!({"name": name, "accounts": Vec::from_iter(ids.iter().map(|it| account(it, "2600.50")))});
+    let samples = [of("Ann", &["a1"]), of("Bob", &["b1", "b2"])];
+    let said = "name holder=Ann; id account=a1; amount funds=2600.50; set funds.sum_at_least=5000; set funds.list2=2; free rest";
+    assert_eq!(of_json(samples.clone(), said).asked(), ["funds.adds"]);
+    of_json(samples, &format!("{said}; set funds.adds=1"))
+        .judge(&[&of("Cy", &["c1", "c2"]).to_string()], &[&of("Cy", &["c1"]).to_string()]);
+}
