@@ -2,7 +2,12 @@
 
 mod rig;
 
-use std::{fs, process::Command};
+use std::{
+    collections::BTreeMap,
+    fs,
+    process::Command,
+    sync::{Arc, Mutex},
+};
 
 use axum::http::{Method, StatusCode, Uri};
 use blindnotary_log::ReplicaConfig;
@@ -163,7 +168,7 @@ async fn a_store_that_is_full_or_keeps_nothing_never_passes_for_a_copy() {
     for (answer, code, said) in [(StatusCode::INSUFFICIENT_STORAGE, 75, "507"), (StatusCode::OK, 1, "lacks")]
     {
         let store = async move |method: Method, uri: Uri, _body: axum::body::Bytes| match method {
-            Method::PUT => (answer, [("etag", "\"0\"")], ""),
+            Method::PUT => (answer, [("etag", "\"0\"")], "<Error>x-amz-security-token:SECRET</Error>"),
             _ if uri.query().is_some() => {
                 (StatusCode::OK, [("etag", "\"0\"")], "<ListBucketResult></ListBucketResult>")
             }
@@ -179,6 +184,7 @@ async fn a_store_that_is_full_or_keeps_nothing_never_passes_for_a_copy() {
         };
         let refusal = outcome(&mut command(), "log backup s3://logs --config client.toml");
         assert!(refusal.0 == code && refusal.1.to_string().contains(said), "{refusal:?}");
+        assert!(!refusal.1.to_string().contains("SECRET"), "{refusal:?}");
 
         let archiver = Archiver::start(&stage.cluster, command(), "s3://logs").unwrap();
         until("it has failed twice", async || archiver.metric("failures_total") >= Some(2.0)).await;
@@ -235,4 +241,76 @@ async fn a_mistyped_bucket_is_never_taken_for_a_folder() {
     }
     assert!(["s3:", "s3", "bucket"].iter().all(|name| !stage.cluster.path(name).exists()));
     ["copies", "copies/main", "./at-12:00"].into_iter().for_each(|place| _ = back_up(place).ok());
+}
+
+/// A bucket in memory that can't delete several objects at once, and breaks off each answer for the object `rotten`.
+async fn serve_bucket(
+    objects: Arc<Mutex<BTreeMap<String, Vec<u8>>>>,
+    rotten: Arc<Mutex<String>>,
+) -> std::net::SocketAddr {
+    let store = async move |method: Method, uri: Uri, body: axum::body::Bytes| {
+        let (mut objects, name) =
+            (objects.lock().unwrap(), uri.path().trim_start_matches("/logs/").to_owned());
+        let reply = |status: u16, length: usize, body: Vec<u8>| {
+            let head = axum::http::Response::builder().status(status).header("etag", "\"0\"");
+            let head = head
+                .header("last-modified", "Sun, 10 Jan 2027 00:00:00 GMT")
+                .header("content-length", length);
+            let parts = futures::stream::iter([Ok::<_, std::io::Error>(body)]);
+            head.body(axum::body::Body::from_stream(parts)).unwrap()
+        };
+        let (status, body) = match (method, uri.query()) {
+            (Method::PUT, _) => {
+                (200, objects.insert(name, body.into()).map(|_| Vec::new()).unwrap_or_default())
+            }
+            (Method::DELETE, _) => (204, objects.remove(&name).map(|_| Vec::new()).unwrap_or_default()),
+            (Method::GET, Some(query)) => {
+                let prefix =
+                    query.split('&').find_map(|it| it.strip_prefix("prefix=")).unwrap().replace("%2F", "/");
+                let listed =
+                    objects.iter().filter(|(name, _)| name.starts_with(&prefix)).map(|(name, bytes)| {
+                        let date = "<LastModified>2027-01-10T00:00:00Z</LastModified>";
+                        format!("<Contents><Key>{name}</Key><Size>{}</Size>{date}</Contents>", bytes.len())
+                    });
+                (200, format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(listed)).into())
+            }
+            (Method::GET, None) if name == *rotten.lock().unwrap() => {
+                return reply(200, objects[&name].len(), Vec::new());
+            }
+            (Method::GET, None) => objects.get(&name).map_or((404, Vec::new()), |bytes| (200, bytes.clone())),
+            _ => (501, Vec::new()),
+        };
+        reply(status, body.len(), body)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(blindnotary_net::http::serve(listener, axum::Router::new().fallback(store)));
+    address
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_object_that_a_store_keeps_failing_to_give_is_damage_and_is_mended() {
+    let stage = Stage::new(1, &[]);
+    let (objects, rotten) = (Arc::<Mutex<BTreeMap<_, _>>>::default(), Arc::<Mutex<String>>::default());
+    let address = serve_bucket(objects.clone(), rotten.clone()).await;
+    let run = |line: &str| {
+        let mut command = stage.cluster.command();
+        testbed::aim_at_store(&mut command, address);
+        let (code, result) = outcome(&mut command, line);
+        assert_eq!(code, 0, "{line}: {result}");
+        result
+    };
+    let back_up = || run("log backup s3://logs --config client.toml")["entries"].take();
+    let compare =
+        || run(&format!("replica --config {} --compare s3://logs", replicas(&stage)[0].config().display()));
+    let first = back_up();
+    stage.proved().await;
+    let second = back_up();
+    *rotten.lock().unwrap() = objects.lock().unwrap().keys().last().unwrap().clone();
+    let copy = compare();
+    assert_eq!([&copy["entries"], &copy["cut_short"]], [&first, &json!(true)]);
+    assert_eq!(back_up(), second);
+    let copy = compare();
+    assert_eq!([&copy["entries"], &copy["cut_short"]], [&second, &json!(false)]);
+    assert_eq!(objects.lock().unwrap().len(), 2, "the label, and the piece that has replaced the others");
 }

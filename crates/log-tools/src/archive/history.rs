@@ -3,18 +3,24 @@
 
 use std::{collections::BTreeSet, mem::take, sync::Arc};
 
-use blindnotary_log::protocol::backup::RestorePoint;
-use blindnotary_log_client::{Signed, protocol::message::MAX_READ};
+use blindnotary_log::{protocol::backup::RestorePoint, store::leaves::Leaves};
+use blindnotary_log_client::Signed;
+use blindnotary_trust::Checkpoint;
 use futures::{StreamExt, stream};
 
 use super::{
     Archive, ArchiveError,
-    layout::{HEIGHT, Piece, PieceName, SegmentName, short},
+    layout::{HEIGHT, Piece, PieceName, SegmentName, max_bytes, short},
     prefix::Prefix,
-    store::{BRISK, BULK},
 };
 
 const READ_AHEAD: usize = 16;
+/// A larger piece is read only in its turn, so that junk under pieces' names can't fill the memory.
+const SMALL: u64 = 1 << 20;
+/// A new piece replaces the last ones if that is this many, so a reader needs few requests even for a quiet log.
+const MERGED: usize = 8;
+/// The most entries of such a piece. Sending those again takes a fraction of a second on any link.
+const MAX_MERGED: u64 = 2048;
 
 /// What has been read under one origin.
 #[derive(Clone, Default)]
@@ -27,8 +33,8 @@ pub(super) struct History {
     pub point: Option<RestorePoint>,
     /// The pieces that are known to be of this history.
     pub pieces: BTreeSet<PieceName>,
-    /// Those of them that make up the tail. All have been read, and the first needs no other.
-    used: Vec<PieceName>,
+    /// Those of them that have the entries after the stored segments. All have been read, and none replaces another.
+    used: BTreeSet<PieceName>,
     /// Pieces that end within a segment, and so can't be told to be of this history without reading that.
     pub unplaced: Vec<PieceName>,
     /// The largest tree that is signed in any piece, even one that can't be used.
@@ -46,19 +52,25 @@ impl History {
         Some((signed.cosignatures.origin.epoch(), term, signed.checkpoint.size))
     }
 
-    /// The pieces that a later one has replaced. Every writer goes by one order, so two never delete each other's last.
+    /// The pieces that are needless, since another has been read back.
     pub fn replaced(&self) -> impl Iterator<Item = &PieceName> {
-        self.pieces.iter().take_while(|name| Some(*name) < self.used.first())
+        self.pieces.iter().filter(|name| self.used.iter().any(|other| other.replaces(name)))
     }
 
-    /// How many pieces a reader needs.
-    pub fn length(&self) -> usize {
-        self.used.len()
+    /// Where the next piece should start, if it ends at `end`. It takes in only pieces that are no longer than what
+    /// follows them, so an entry is sent a few times at most.
+    pub fn next_start(&self, end: u64) -> u64 {
+        let fits = |name: &&PieceName| {
+            name.end - name.start <= (end - name.end).max(MAX_MERGED / MERGED as u64)
+                && end - name.start <= MAX_MERGED
+        };
+        let merged = Vec::from_iter(self.used.iter().rev().take_while(fits));
+        merged.last().filter(|_| merged.len() >= MERGED).map_or(self.prefix.size(), |name| name.start)
     }
 
-    /// The index of the first entry of the last piece.
-    pub fn last_start(&self) -> u64 {
-        self.used.last().map_or(0, |name| name.start)
+    /// Where the piece begins that has the entry before `start`.
+    pub fn start_before(&self, start: u64) -> u64 {
+        self.used.iter().find(|name| name.end >= start).map_or(start, |name| name.start.min(start))
     }
 
     /// Has the next update read everything again.
@@ -74,29 +86,42 @@ impl History {
         listed: &BTreeSet<PieceName>,
     ) -> Result<(), ArchiveError> {
         self.pieces.retain(|name| listed.contains(name));
-        if !self.used.iter().all(|name| listed.contains(name)) {
-            // Another writer has replaced them, or the store has lost them.
-            let prefix = self.prefix.first_segments(self.prefix.count()).into();
-            self.pieces.retain(|name| name.end < self.prefix.tail_start());
-            *self = Self {
-                prefix,
-                pieces: take(&mut self.pieces),
-                furthest: self.furthest.take(),
-                ..Self::default()
-            };
+        self.read_new(archive, folder, listed).await?;
+        if !self.used.is_subset(listed) {
+            // The store has lost them, or no single piece has replaced them.
+            let (prefix, mut pieces) = (self.stored_segments(), take(&mut self.pieces));
+            pieces.retain(|name| name.end < prefix.size());
+            *self = Self { prefix: prefix.into(), pieces, furthest: self.furthest.take(), ..Self::default() };
+            self.read_new(archive, folder, listed).await?;
         }
         self.folder = folder.into();
-        let (earlier, later): (Vec<PieceName>, _) =
-            listed.difference(&self.pieces).partition(|name| name.end < self.prefix.size());
+        Ok(())
+    }
+
+    fn stored_segments(&self) -> Prefix {
+        self.prefix.first_segments(self.prefix.stored().len() as u64)
+    }
+
+    async fn read_new(
+        &mut self,
+        archive: &Archive,
+        folder: &str,
+        listed: &BTreeSet<PieceName>,
+    ) -> Result<(), ArchiveError> {
+        let (later, earlier): (Vec<PieceName>, _) = listed.difference(&self.pieces).partition(|name| {
+            name.end >= self.prefix.size() || self.used.iter().any(|used| name.replaces(used))
+        });
         self.note_known(&earlier);
-        let read = |name: PieceName| async move {
-            let patience = if name.end - name.start > MAX_READ { BULK } else { BRISK };
-            (name, archive.store.get(&name.path(folder), patience).await)
-        };
+        let read =
+            |name: PieceName| async move { (name, archive.store.get(&name.path(folder), SMALL).await) };
         let mut reads = stream::iter(later).map(read).buffered(READ_AHEAD);
         let mut harms = Vec::new();
         while let Some((name, bytes)) = reads.next().await {
-            match self.add(archive, folder, name, bytes?).await {
+            let bytes = match bytes? {
+                None => archive.store.get(&name.path(folder), max_bytes(name.end - name.start)).await?,
+                small => small,
+            };
+            match self.add(archive, folder, name, bytes).await {
                 Err(ArchiveError::Damaged(why)) => harms.push((name, why)),
                 outcome => outcome?,
             }
@@ -104,7 +129,7 @@ impl History {
         self.note_known(&Vec::from_iter(harms.iter().map(|(name, _)| *name)));
         harms.retain(|(name, _)| name.end >= self.prefix.size() && !self.pieces.contains(name));
         let unknown = listed.difference(&self.pieces).copied();
-        self.unplaced = unknown.filter(|name| name.end < self.prefix.tail_start()).collect();
+        self.unplaced = unknown.filter(|name| name.end < self.prefix.held_start()).collect();
         self.harm = harms.into_iter().next().map(|(_, why)| why);
         Ok(())
     }
@@ -115,7 +140,7 @@ impl History {
         self.pieces.extend(names.iter().filter(|_| self.point.is_some()).filter(is_known));
     }
 
-    /// Adds a piece that ends no earlier than the prefix. One that can't be used changes only `furthest`.
+    /// Adds a piece. One that can't be used changes only `furthest`.
     async fn add(
         &mut self,
         archive: &Archive,
@@ -124,7 +149,7 @@ impl History {
         bytes: Option<Vec<u8>>,
     ) -> Result<(), ArchiveError> {
         let damaged = |why: &str| ArchiveError::Damaged(format!("{} {why}", name.path(folder)));
-        let bytes = bytes.ok_or_else(|| damaged("is missing"))?;
+        let bytes = bytes.ok_or_else(|| damaged("is missing, or can't be read"))?;
         let Piece { base, leaves, point } =
             Piece::open(&bytes, &archive.root, folder, &name).map_err(damaged)?;
         let tree = point.signed.checkpoint;
@@ -133,40 +158,56 @@ impl History {
         }
 
         let other = || damaged("doesn't follow from the entries before it");
-        if name.is_whole() && Some(&name) < self.used.first() {
-            // Its writer deletes it, since another has the same entries.
-            self.note_known(&[name]);
-            return self.pieces.contains(&name).then_some(()).ok_or_else(other);
-        } else if name.is_whole() {
+        if name.is_whole() && name.start > self.prefix.held_start() {
             let mut prefix = self.with_segments(archive, name.start >> HEIGHT, base).await?;
             prefix.extend(name.start, &leaves);
-            let before = self.prefix.checkpoint();
-            if prefix.checkpoint() != tree
-                || archive.root_at(&prefix, before.size).await? != Some(before.root)
-            {
+            // It may come after later pieces, which still count.
+            let (before, rest) = (self.prefix.checkpoint(), self.prefix.leaves(tree.size..u64::MAX));
+            let is_signed = prefix.checkpoint() == tree;
+            prefix.extend(tree.size, &rest);
+            if !is_signed || archive.root_at(&prefix, before.size).await? != Some(before.root) {
                 return Err(other());
             }
             self.prefix = prefix.into();
-            self.used.clear();
-        } else {
-            let size = self.prefix.size();
-            if name.start > size {
-                return Err(damaged("follows entries that are missing"));
-            }
-            let prefix = Arc::make_mut(&mut self.prefix);
-            prefix.extend(name.start, &leaves);
-            if prefix.checkpoint() != tree {
-                prefix.truncate(size);
-                return Err(other());
-            }
+        } else if name.start > self.prefix.size() {
+            return Err(damaged("follows entries that are missing"));
+        } else if !self.extend(&name, &leaves, tree) {
+            return Err(other());
         }
         self.pieces.insert(name);
-        self.used.push(name);
+        self.used.retain(|used| !name.replaces(used));
+        if !self.used.iter().any(|used| used.replaces(&name)) {
+            self.used.insert(name);
+        }
         let place = |point: &RestorePoint| (point.signed.checkpoint.size, point.saved.applied);
         if self.point.as_ref().is_none_or(|last| place(last) <= place(&point)) {
             self.point = Some(point);
         }
         Ok(())
+    }
+
+    /// Adds the entries of a piece that touches the prefix, if they fit it and lead to `tree`.
+    fn extend(&mut self, name: &PieceName, leaves: &Leaves, tree: Checkpoint) -> bool {
+        let (size, known) = (self.prefix.size(), self.prefix.leaves(name.start..name.end));
+        if name.start < self.prefix.held_start() || !leaves.bytes().starts_with(known.bytes()) {
+            return false;
+        }
+        let fits = |prefix: &Prefix| prefix.root_at(tree.size) == Some(tree.root);
+        if name.end >> HEIGHT > self.prefix.count() {
+            let mut prefix = (*self.prefix).clone();
+            prefix.extend(name.start, leaves);
+            prefix.close();
+            prefix.extend(name.start, leaves);
+            let fits = self.prefix.unstored().is_none() && fits(&prefix);
+            return fits.then(|| self.prefix = prefix.into()).is_some();
+        }
+        let prefix = Arc::make_mut(&mut self.prefix);
+        prefix.extend(name.start, leaves);
+        let fits = fits(prefix);
+        if !fits {
+            prefix.truncate(size);
+        }
+        fits
     }
 
     /// The known segments, and those after them up to the `count`th, which is named by `base`.
@@ -176,7 +217,7 @@ impl History {
         count: u64,
         mut base: u64,
     ) -> Result<Prefix, ArchiveError> {
-        let mut prefix = self.prefix.first_segments(self.prefix.count());
+        let mut prefix = self.stored_segments();
         if count > prefix.count() {
             let listed = archive.list_segments(prefix.count()).await?;
             let mut hashes = Vec::new();

@@ -14,7 +14,10 @@ use std::{collections::BTreeSet, fmt};
 
 use blindnotary_log::{
     protocol::backup::RestorePoint,
-    store::{files, leaves::Leaves},
+    store::{
+        files,
+        leaves::{Leaves, MAX_LEAF},
+    },
 };
 use blindnotary_trust::{Digest, Origin, RootKey};
 use serde::{Deserialize, Serialize};
@@ -29,6 +32,13 @@ pub(super) const TAILS: &str = "tails";
 pub(super) const HEIGHT: u8 = 16;
 pub(super) const SEGMENT: u64 = 1 << HEIGHT;
 const VERSION: u32 = 1;
+/// Room for all of an object but its entries. A piece of release 0.6.0 lists every revocation.
+pub(super) const MAX_REST: u64 = 32 << 20;
+
+/// The most bytes that an object with this many entries can have.
+pub(super) fn max_bytes(entries: u64) -> u64 {
+    entries * (2 + MAX_LEAF as u64) + MAX_REST
+}
 
 #[derive(Serialize, Deserialize)]
 struct Label {
@@ -142,7 +152,8 @@ impl PieceName {
             after: u64::from_str_radix(after, 16).ok()?,
             random: u64::from_str_radix(random, 16).ok()?,
         };
-        (name.start <= name.end && name.start >> HEIGHT == name.end >> HEIGHT).then_some(name)
+        let reach = (name.start >> HEIGHT) + u64::from(!name.is_whole());
+        (name.start <= name.end && name.end >> HEIGHT <= reach).then_some(name)
     }
 
     pub fn path(&self, folder: &str) -> String {
@@ -154,13 +165,24 @@ impl PieceName {
     pub fn is_whole(&self) -> bool {
         self.start.is_multiple_of(SEGMENT)
     }
+
+    /// Whether it makes `other` needless. No two pieces replace each other, so writers never delete each other's last.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let [own, theirs] =
+            [self, other].map(|name| (if name.is_whole() { 0 } else { name.start }, name.end));
+        if own == theirs {
+            return self > other;
+        }
+        // A piece without entries is there for its later signatures.
+        own.0 <= theirs.0 && theirs.1 <= own.1 && theirs.0 < own.1
+    }
 }
 
 fn fields(name: &str) -> Option<[&str; 4]> {
     Vec::from_iter(name.split('-')).try_into().ok()
 }
 
-/// The entries of one step, none of which fills a segment.
+/// Entries that no stored segment has.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Piece {
     /// The `after` of the last segment before it.

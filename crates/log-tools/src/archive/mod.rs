@@ -36,10 +36,10 @@ use parking_lot::Mutex;
 
 use self::{
     history::History,
-    layout::{HEIGHT, LABEL, PieceName, SEALS, SEGMENT, SEGMENTS, SegmentName, TAILS},
+    layout::{HEIGHT, LABEL, MAX_REST, PieceName, SEALS, SEGMENT, SEGMENTS, SegmentName, TAILS},
     prefix::{Prefix, check_segment},
     seal::Seal,
-    store::{BRISK, BULK, S3, Store},
+    store::{S3, Store},
 };
 pub use self::{
     point::Source,
@@ -55,7 +55,7 @@ pub(crate) use self::{
 };
 
 /// A writer may replace pieces between a reader's listing and its reading.
-const LISTINGS: usize = 3;
+const LISTINGS: usize = 8;
 
 /// Why an archive can't be read, or wasn't brought up to date. It holds all that it held before.
 #[derive(Debug, thiserror::Error)]
@@ -230,9 +230,12 @@ impl Archive {
 
     async fn read(&self, only: Option<&str>) -> Result<Vec<History>, ArchiveError> {
         let mut known = self.histories.lock().await;
-        let mut read = Vec::new();
+        let (mut read, mut last) = (Vec::new(), None);
         for _ in 0..LISTINGS {
             let listed = self.list_pieces(only).await?;
+            if last.replace(listed.clone()).is_some_and(|last| last == listed) {
+                break;
+            }
             read.clear();
             for (folder, names) in &listed {
                 // A failure may leave it half updated, but whole in itself.
@@ -253,7 +256,7 @@ impl Archive {
     ) -> Result<BTreeMap<String, BTreeSet<PieceName>>, ArchiveError> {
         let mut listed = BTreeMap::from_iter(only.map(|folder| (folder.to_owned(), BTreeSet::new())));
         let under = only.map_or(TAILS.into(), |folder| format!("{TAILS}/{folder}"));
-        for name in self.store.list(&under, "", BRISK).await? {
+        for name in self.store.list(&under, "").await? {
             if let Some((folder, name)) = only.map(|folder| (folder, &*name)).or(name.split_once('/')) {
                 listed.entry(folder.into()).or_default().extend(PieceName::parse(name));
             }
@@ -263,7 +266,7 @@ impl Archive {
 
     /// The segments of every history, from the one with the number `first` on.
     async fn list_segments(&self, first: u64) -> Result<BTreeSet<SegmentName>, ArchiveError> {
-        let names = self.store.list(SEGMENTS, &SegmentName::lower_bound(first), BULK).await?;
+        let names = self.store.list(SEGMENTS, &SegmentName::lower_bound(first)).await?;
         let unreadable = self.unreadable.lock();
         Ok(names
             .iter()
@@ -275,9 +278,7 @@ impl Archive {
     /// The segments that have a seal, by the name of each origin's folder.
     async fn list_seals(&self) -> Result<BTreeMap<String, BTreeSet<SegmentName>>, ArchiveError> {
         let mut listed = BTreeMap::<_, BTreeSet<_>>::new();
-        for (folder, name) in
-            self.store.list(SEALS, "", BULK).await?.iter().filter_map(|it| it.split_once('/'))
-        {
+        for (folder, name) in self.store.list(SEALS, "").await?.iter().filter_map(|it| it.split_once('/')) {
             listed.entry(folder.into()).or_default().extend(SegmentName::parse(name));
         }
         Ok(listed)
@@ -285,19 +286,19 @@ impl Archive {
 
     /// A segment's seal, unless it is missing or damaged.
     async fn seal(&self, folder: &str, name: &SegmentName) -> Result<Option<Seal>, ArchiveError> {
-        let bytes = self.store.get(&name.seal_path(folder), BRISK).await?;
+        let bytes = self.store.get(&name.seal_path(folder), MAX_REST).await?;
         Ok(bytes.and_then(|bytes| Seal::open(&bytes, &self.root, folder, name)))
     }
 
     /// Whether the label is sound, if there is one. Fails for a later release's archive, and for another fleet's unless
     /// its signatures show that it `is_own`.
     async fn has_label(&self, is_own: bool) -> Result<Option<bool>, ArchiveError> {
-        let label = self.store.get(LABEL, BRISK).await?;
+        let label = self.store.get(LABEL, MAX_REST).await?;
         label.map(|bytes| layout::check_label(&bytes, self.root, is_own)).transpose()
     }
 
     async fn segment(&self, name: SegmentName) -> Result<Leaves, ArchiveError> {
-        let bytes = self.store.get(&name.to_string(), BULK).await?;
+        let bytes = self.store.get(&name.to_string(), layout::max_bytes(SEGMENT)).await?;
         let why = if bytes.is_some() { "doesn't fit its hash" } else { "is missing" };
         let leaves = blocking(move || Ok(bytes.and_then(|bytes| check_segment(&name, bytes)))).await?;
         let mut unreadable = self.unreadable.lock();
@@ -311,15 +312,15 @@ impl Archive {
 
     /// The entries of the segment with this number, or those of the tail.
     async fn leaves(&self, prefix: &Prefix, number: u64) -> Result<Leaves, ArchiveError> {
-        match prefix.segments().get(number as usize) {
+        match prefix.stored().get(number as usize) {
             Some(name) => self.segment(*name).await,
-            None => Ok(prefix.tail().clone()),
+            None => Ok(prefix.leaves(number << HEIGHT..prefix.size().min((number + 1) << HEIGHT))),
         }
     }
 
     /// The hash of the first `size` entries of `prefix`, if it has that many.
     async fn root_at(&self, prefix: &Prefix, size: u64) -> Result<Option<Digest>, ArchiveError> {
-        if size >= prefix.tail_start() || size.is_multiple_of(SEGMENT) {
+        if size >= prefix.held_start() || size.is_multiple_of(SEGMENT) {
             return Ok(prefix.root_at(size));
         }
         let mut shorter = prefix.first_segments(size >> HEIGHT);

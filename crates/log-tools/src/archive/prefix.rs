@@ -1,6 +1,6 @@
 //! The beginning of one history of the log: the names of its segments, and the entries after those. No I/O.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use blindnotary_log::store::{
     leaves::Leaves,
@@ -17,11 +17,43 @@ pub(super) struct Prefix {
     sealed: Arc<(Vec<SegmentName>, Tree)>,
     tail: Leaves,
     within: Tree,
+    /// What this was when its last segment became full, if that segment's entries are only in pieces so far.
+    unstored: Option<Arc<Self>>,
 }
 
 impl Prefix {
     pub fn segments(&self) -> &[SegmentName] {
         &self.sealed.0
+    }
+
+    /// The segments that are known to be objects.
+    pub fn stored(&self) -> &[SegmentName] {
+        &self.segments()[..(self.held_start() >> HEIGHT) as usize]
+    }
+
+    /// The last segment, if it isn't among those.
+    pub fn unstored(&self) -> Option<(SegmentName, &Leaves)> {
+        Some((*self.segments().last()?, &self.unstored.as_ref()?.tail))
+    }
+
+    pub fn note_stored(&mut self) {
+        self.unstored = None;
+    }
+
+    /// The index of the first entry that it holds itself.
+    pub fn held_start(&self) -> u64 {
+        self.unstored.as_deref().unwrap_or(self).tail_start()
+    }
+
+    /// Those of the entries in `range` that it holds itself.
+    pub fn leaves(&self, range: Range<u64>) -> Leaves {
+        let mut leaves = Leaves::default();
+        for part in self.unstored.as_deref().into_iter().chain([self]) {
+            let [from, to] = [range.start, range.end]
+                .map(|at| at.clamp(part.tail_start(), part.size()) - part.tail_start());
+            leaves.extend(&part.tail, from..to).expect("they are in the tail");
+        }
+        leaves
     }
 
     pub fn has(&self, name: &SegmentName) -> bool {
@@ -62,11 +94,14 @@ impl Prefix {
     fn node(&self, Node { level, number }: Node) -> Option<Digest> {
         match level.checked_sub(HEIGHT) {
             Some(level) => self.sealed.1.get(Node { level, number }),
-            None => self.within.get(Node { level, number: number.checked_sub(self.tail_start() >> level)? }),
+            None => match number.checked_sub(self.tail_start() >> level) {
+                Some(number) => self.within.get(Node { level, number }),
+                None => self.unstored.as_ref()?.node(Node { level, number }),
+            },
         }
     }
 
-    /// The roots of the complete subtrees of the first `size` entries, the largest first. They must end in the tail.
+    /// The roots of the complete subtrees of the first `size` entries, the largest first. It must hold their end.
     pub fn peaks(&self, size: u64) -> Vec<Digest> {
         let levels = (0..u64::BITS as u8).rev().filter(|level| (size >> level) % 2 == 1);
         levels.filter_map(|level| self.node(Node { level, number: (size >> level) - 1 })).collect()
@@ -82,19 +117,22 @@ impl Prefix {
         path.expect("a tree has its own nodes")
     }
 
-    /// Adds those of `leaves`, the first of which has the index `start`, that follow the tail. They must touch it, and
-    /// fit into its segment.
+    /// Adds those of `leaves`, the first of which has the index `start`, that follow the tail and fit into its segment.
+    /// They must touch it.
     pub fn extend(&mut self, start: u64, leaves: &Leaves) {
-        let new = (self.size() - start).min(leaves.count())..leaves.count();
-        new.clone().for_each(|position| self.within.push(record_hash(leaves.get(position)).0));
-        self.tail.extend(leaves, new).expect("they are among the leaves");
+        let [from, to] =
+            [self.size(), self.tail_start() + SEGMENT].map(|at| (at - start).min(leaves.count()));
+        (from..to).for_each(|position| self.within.push(record_hash(leaves.get(position)).0));
+        self.tail.extend(leaves, from..to).expect("they are among the leaves");
     }
 
-    /// Makes a segment of the tail, if that is full.
-    pub fn seal(&mut self) -> Option<(SegmentName, Leaves)> {
-        let hash = self.within.get(Node { level: HEIGHT, number: 0 })?;
-        let leaves = std::mem::take(&mut self.tail);
-        Some((self.push(hash), leaves))
+    /// Makes an [unstored](Self::unstored) segment of the tail, if that is full. No earlier one may be unstored.
+    pub fn close(&mut self) {
+        let Some(hash) = self.within.get(Node { level: HEIGHT, number: 0 }) else { return };
+        let full = std::mem::take(self);
+        self.sealed = full.sealed.clone();
+        self.push(hash);
+        self.unstored = Some(full.into());
     }
 
     /// Puts the segment with this hash in place of the tail.
@@ -103,7 +141,7 @@ impl Prefix {
         let (names, above) = Arc::make_mut(&mut self.sealed);
         above.push(hash);
         names.push(SegmentName { number, before, after: short(above.root()), hash });
-        (self.tail, self.within) = Default::default();
+        (self.tail, self.within, self.unstored) = Default::default();
         names[number as usize]
     }
 

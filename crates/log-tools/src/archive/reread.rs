@@ -53,7 +53,7 @@ impl Archive {
         let mut chosen = self.unreadable.lock().clone();
         // The operator may have moved a damaged history away.
         chosen.retain(|name| histories.iter().any(|history| history.prefix.has(name)));
-        chosen.extend(histories.iter().flat_map(|history| share.of(history.prefix.segments())));
+        chosen.extend(histories.iter().flat_map(|history| share.of(history.prefix.stored())));
         let harm = fresh.read_each(chosen, async |_, _| Ok(())).await?;
         self.unreadable.lock().clone_from(&fresh.unreadable.lock());
         *self.rot.lock() = harm.or(histories.into_iter().find_map(|history| history.harm));

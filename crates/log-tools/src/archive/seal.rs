@@ -7,13 +7,14 @@ use blindnotary_log::{
     store::{files, leaves::Leaves},
 };
 use blindnotary_log_client::Signed;
-use blindnotary_trust::{Digest, KeyCertificate, PledgedEpoch, Revocation, RootKey};
+use blindnotary_trust::{Digest, Entry, KeyCertificate, PledgedEpoch, Revocation, RootKey};
 use serde::{Deserialize, Serialize};
 use tlog_tiles::{Hash, node_hash, record_hash};
 
 use super::{
     ArchiveError,
     layout::{SEGMENT, SegmentName, folder_of},
+    prefix::Prefix,
 };
 
 /// The signed part of a restore point: a quorum's checkpoint, and the root's record of its epoch.
@@ -72,6 +73,11 @@ pub(super) struct Seal {
 }
 
 impl Seal {
+    /// The seal of a segment of `prefix`, which `point` signs.
+    pub fn of(prefix: &Prefix, point: &RestorePoint, name: &SegmentName, leaves: &Leaves) -> Self {
+        Self { warrant: point.into(), path: prefix.path_of(name.number), keys: keys_in(leaves) }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         files::record(self)
     }
@@ -126,7 +132,7 @@ impl Footing {
     }
 }
 
-/// The signing keys that these of `leaves` register.
-pub(super) fn keys_in(leaves: &Leaves, positions: std::ops::Range<u64>) -> Vec<KeyCertificate> {
-    positions.filter_map(|position| registered(leaves.entry(position).ok()?)).map(|key| *key).collect()
+/// The signing keys that `leaves` register.
+pub(super) fn keys_in(leaves: &Leaves) -> Vec<KeyCertificate> {
+    leaves.iter().filter_map(|leaf| registered(Entry::from_leaf(leaf).ok()?)).map(|key| *key).collect()
 }

@@ -9,9 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     ArchiveError, Shelf,
-    layout::{HEIGHT, Piece, PieceName, SEGMENTS, SegmentName, TAILS, short},
+    layout::{HEIGHT, Piece, PieceName, SEGMENT, SEGMENTS, SegmentName, TAILS, max_bytes, short},
     prefix::check_segment,
-    store::BULK,
 };
 
 /// How many questions the live replica gets at once.
@@ -71,7 +70,7 @@ impl Strays {
                 found.push((name.end(), name.after, Kind::Seal(folder.clone(), name)));
             }
         }
-        for name in store.list(SEGMENTS, "", BULK).await? {
+        for name in store.list(SEGMENTS, "").await? {
             match SegmentName::parse(&name) {
                 Some(name) => {
                     found.extend(is_new(&name).then(|| (name.end(), name.after, Kind::Segment(name))))
@@ -83,7 +82,7 @@ impl Strays {
             let tree = history.prefix.checkpoint();
             found.extend((*taken < tree.size).then(|| (tree.size, short(tree.root), Kind::Tail(place))));
         }
-        for path in store.list(TAILS, "", BULK).await? {
+        for path in store.list(TAILS, "").await? {
             match path.split_once('/').and_then(|(folder, name)| Some((folder, PieceName::parse(name)?))) {
                 Some((folder, name))
                     if histories().any(|(it, _)| it.folder == folder && it.pieces.contains(&name)) => {}
@@ -111,7 +110,7 @@ impl Strays {
         let (archive, mut content) = (&self.shelf.archive, Content::default());
         let get = async |path: &str| {
             let missing = || ArchiveError::Store(format!("{path} can't be read"));
-            archive.store.get(path, BULK).await?.ok_or_else(missing)
+            archive.store.get(path, max_bytes(SEGMENT)).await?.ok_or_else(missing)
         };
         let entries =
             |leaves: &Leaves| (0..leaves.count()).map(|at| leaves.entry(at)).collect::<Result<_, _>>();

@@ -304,3 +304,54 @@ async fn a_place_goes_to_the_first_fleet_whose_label_is_mended_if_it_changes() {
         assert_eq!(fs::read(place.join(LABEL)).unwrap(), label);
     }
 }
+
+/// The restore point that the one replica, which has `key`, would have given at this size.
+async fn point_at(source: &Source, key: &Credentials, size: u64) -> RestorePoint {
+    let mut point = source.ask(&key.root()).await.unwrap().point;
+    let tree = Checkpoint { size, root: source.reader.root(size).await.unwrap().unwrap() };
+    (point.signed.checkpoint, point.saved.head.checkpoint) = (tree, tree);
+    point.signed.cosignatures =
+        Cosignatures::new(Origin::Founded, vec![tree.sign(key.identity(), Origin::Founded)]);
+    point
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_step_of_a_running_archiver_sends_much_and_a_crash_before_a_segment_is_stored_loses_nothing() {
+    let (dir, root) = (tempfile::tempdir().unwrap(), Root::new(SecretKey::generate(), "test", 1).unwrap());
+    let (keys, addresses) = start_under(&root, dir.path(), 1, 2 * SEGMENT).await;
+    let (key, source) = (root.key(), Source::from(Reader::new(&addresses[0], root.key())));
+    // One step ends exactly at the segment's end, or none does.
+    for first in [SEGMENT - 200, SEGMENT - 203] {
+        let place = dir.path().join(first.to_string());
+        let start = || Archiver::new(place.to_str().unwrap(), key).unwrap().deferring();
+        let step = async |archiver: &Archiver, size| {
+            let point = point_at(&source, &keys[0], size).await;
+            let sent = archiver.extend_to(point, &source.reader, false).await.unwrap().sent;
+            archiver.tidy().await.unwrap();
+            sent
+        };
+        let held = async || {
+            let shelf = Shelf::open(&place, key).await.unwrap();
+            let unpacked = shelf.unpack(0, tempfile::tempdir().unwrap().path()).await.unwrap();
+            assert_eq!((shelf.harm, unpacked.shortfall), (None, None));
+            unpacked.size
+        };
+        let pieces = || fs::read_dir(place.join("tails/founded")).unwrap().count();
+        let archivers = [start(), start()];
+        step(&archivers[0], first).await;
+        for number in 1..=60 {
+            assert!(step(&archivers[number as usize % 3 / 2], first + 5 * number).await < 50_000);
+        }
+        assert_eq!((held().await, place.join("segments").exists()), (first + 300, false));
+        assert!(pieces() <= 10);
+
+        let heir = start();
+        step(&heir, first + 300).await;
+        heir.check(Share::All).await.unwrap();
+        assert!(heir.store_segment().await.unwrap() > 1_000_000);
+        step(&archivers[0], first + 301).await;
+        step(&heir, first + 302).await;
+        step(&archivers[1], first + 303).await;
+        assert_eq!((held().await, pieces()), (first + 303, 2));
+    }
+}

@@ -2,6 +2,8 @@
 //!
 //! A step stores each new segment after its seal, then one piece, and reads all of it back. So a crash leaves every
 //! entry that was stored under a quorum's signatures, and the next step keeps the segments. Nothing is kept on this host.
+//!
+//! A running archiver lets pieces go on past the end of a segment, until that has been stored beside the steps.
 
 use std::{
     collections::BTreeSet,
@@ -28,15 +30,15 @@ use super::{
     prefix::Prefix,
     reread::Share,
     seal::{Footing, Seal, Warrant, keys_in},
-    store::{BRISK, BULK, Store},
+    store::Store,
 };
 
-/// With this many pieces in a tail, the next has all their entries. So a reader needs few requests, even for a quiet log.
-const MAX_PIECES: usize = 256;
 /// How long a replica has for a step of few entries. Another then takes its place.
 const FEW_ENTRIES: Duration = Duration::from_secs(2);
 /// How long a replica has for each question of any other step, however many answers it makes of it.
 const MANY_ENTRIES: Duration = Duration::from_secs(60);
+/// A step of more entries stores any segment that it fills.
+const MAX_DEFERRED: u64 = SEGMENT / 4;
 const READ_AHEAD: usize = 8;
 /// How many replicas a step tries.
 const ATTEMPTS: usize = 3;
@@ -65,6 +67,10 @@ pub struct Archiver {
     /// Whether the store may hold less than that.
     is_in_doubt: AtomicBool,
     looked_at: Mutex<BTreeSet<PieceName>>,
+    /// Whether a step leaves slow work to other calls.
+    defers: bool,
+    /// The last segment that such a call has stored and read back.
+    stored: Mutex<Option<SegmentName>>,
 }
 
 /// One step's work.
@@ -75,6 +81,8 @@ struct Step<'a> {
     warrant: Warrant,
     /// How long the replica has for each question.
     patience: Duration,
+    /// Whether a segment that it fills may go into a piece.
+    defers: bool,
     prefix: Prefix,
     copied: u64,
     sent: u64,
@@ -93,7 +101,14 @@ impl Archiver {
             }
         }
         archive.store.create()?;
-        Ok(Self { archive, last: Mutex::default(), is_in_doubt: false.into(), looked_at: Mutex::default() })
+        let (last, is_in_doubt, looked_at, stored) = Default::default();
+        Ok(Self { archive, last, is_in_doubt, looked_at, defers: false, stored })
+    }
+
+    /// Keeps steps short, so that new entries never wait for a segment's megabytes. The caller must then call
+    /// [`store_segment`](Self::store_segment) and [`tidy`](Self::tidy) now and then, beside the steps.
+    pub fn deferring(self) -> Self {
+        Self { defers: true, ..self }
     }
 
     /// Stores every entry that had a receipt at the call. `sources` are the log's replicas, or one that is [named](Source::named).
@@ -115,6 +130,11 @@ impl Archiver {
                     error @ (ArchiveError::Log(_) | ArchiveError::Behind { .. } | ArchiveError::OtherHistory),
                 ) => {
                     failure = Some(error);
+                }
+                Ok(archived) if !self.defers => {
+                    // The archive is whole without that.
+                    self.tidy().await.ok();
+                    return Ok(archived);
                 }
                 outcome => return outcome,
             }
@@ -143,14 +163,26 @@ impl Archiver {
         let patience = if is_short { FEW_ENTRIES } else { MANY_ENTRIES };
         let (warrant, prefix, ends_ms) =
             ((&point).into(), (*history.prefix).clone(), point.saved.head.time_ms);
-        let mut step = Step { archive, replica, warrant, patience, prefix, copied: 0, sent: 0 };
+        let is_sound = history.point.is_some() && history.harm.is_none();
+        let defers = self.defers && is_sound && tree.size.saturating_sub(held) <= MAX_DEFERRED;
+        let mut step = Step { archive, replica, warrant, patience, defers, prefix, copied: 0, sent: 0 };
+        if let Some((name, _)) = history.prefix.unstored() {
+            // No piece may reach past two segments' ends.
+            step.defers &= tree.size >> HEIGHT == held >> HEIGHT;
+            if *self.stored.lock() == Some(name) {
+                step.prefix.note_stored();
+            } else if !step.defers {
+                step.sent += store_unstored(archive, &history).await?;
+                step.prefix.note_stored();
+            }
+        }
         // A later roster's signatures give a restore its seats.
         let is_news = |last: &RestorePoint| {
             let [before, now] = [last, &point].map(|it| it.signed.cosignatures.roster().number);
             saved.size >= held && (tree.size > held || now > before)
         };
-        let is_due =
-            history.point.as_ref().is_none_or(is_news) || history.harm.is_some() && saved.size >= held;
+        let needs_whole = history.harm.is_some() || step.prefix.held_start() > history.prefix.held_start();
+        let is_due = history.point.as_ref().is_none_or(is_news) || needs_whole && saved.size >= held;
         let fetch = async {
             step.check_continues(&history, tree).await?;
             if is_due { step.fetch(saved, tree).await } else { Ok(()) }
@@ -164,9 +196,11 @@ impl Archiver {
         self.is_in_doubt.store(true, Relaxed);
         if is_due {
             point.saved.head.checkpoint = tree;
-            let is_whole =
-                history.point.is_none() || history.harm.is_some() || history.length() >= MAX_PIECES;
-            step.store_piece(&folder, history.last_start(), if is_whole { 0 } else { held }, point).await?;
+            // A reader takes them from the entries.
+            point.saved.head.revocations = Default::default();
+            let is_whole = !is_sound || step.prefix.held_start() > history.prefix.held_start();
+            let start = if is_whole { step.prefix.held_start() } else { history.next_start(tree.size) };
+            step.store_piece(&folder, &history, start, point).await?;
         }
 
         let Step { copied, sent, .. } = step;
@@ -181,15 +215,30 @@ impl Archiver {
                 history.harm.unwrap_or_else(|| format!("{TAILS}/{folder} lacks what was stored in it")),
             ));
         };
-        let leftover = self.find_leftover(&history).await;
-        let replaced = Vec::from_iter(history.replaced().chain(leftover).map(|name| name.path(&folder)));
-        if !replaced.is_empty() {
-            archive.store.delete(&replaced).await?;
-        }
         *self.last.lock() = Some((folder, history));
         self.is_in_doubt.store(false, Relaxed);
         let (checkpoint, epoch) = (signed.checkpoint, signed.cosignatures.origin.epoch());
         Ok(Archived { checkpoint, ends_ms, epoch, copied, sent })
+    }
+
+    /// Stores the segment that a step has filled and left, if one has. Gives the number of bytes.
+    pub async fn store_segment(&self) -> Result<u64, ArchiveError> {
+        let Some((_, history)) = self.last.lock().clone() else { return Ok(0) };
+        let name = history.prefix.unstored().map(|(name, _)| name);
+        if name.is_none() || name == *self.stored.lock() {
+            return Ok(0);
+        }
+        let sent = store_unstored(&self.archive, &history).await?;
+        *self.stored.lock() = name;
+        Ok(sent)
+    }
+
+    /// Deletes the pieces that others have replaced.
+    pub async fn tidy(&self) -> Result<(), ArchiveError> {
+        let Some((folder, history)) = self.last.lock().clone() else { return Ok(()) };
+        let leftover = self.find_leftover(&history).await;
+        let replaced = history.replaced().chain(leftover).map(|name| name.path(&folder));
+        self.archive.store.delete(replaced.collect()).await
     }
 
     /// A piece that a segment has replaced, and that a crash or a slower archiver has left. Each is looked at once.
@@ -208,7 +257,7 @@ impl Archiver {
         let history = archive.history(folder).await?;
         match archive.has_label(history.point.is_some() && history.harm.is_none()).await? {
             Some(true) => {}
-            Some(false) => archive.store.put(LABEL, label, BRISK).await?,
+            Some(false) => archive.store.put(LABEL, label).await?,
             None => {
                 archive.store.put_new(LABEL, label).await?;
                 // Another fleet may have been first.
@@ -231,9 +280,9 @@ impl Archiver {
         if fresh.has_label(true).await? != Some(true) || found.prefix.size() < prefix.size() {
             harm.get_or_insert_with(|| "it has lost objects".into());
         }
-        let mut chosen = BTreeSet::from_iter(share.of(prefix.segments()));
+        let mut chosen = BTreeSet::from_iter(share.of(prefix.stored()));
         // If the tail is lost, the last seal vouches for every segment.
-        if let Some(last) = prefix.segments().last()
+        if let Some(last) = prefix.stored().last()
             && fresh.seal(&folder, last).await?.is_none()
         {
             chosen.insert(*last);
@@ -242,15 +291,23 @@ impl Archiver {
             if fresh.seal(&folder, &name).await?.is_some() {
                 return Ok(());
             }
-            let (path, keys) = (prefix.path_of(name.number), keys_in(leaves, 0..SEGMENT));
-            let seal = Seal { warrant: (&point).into(), path, keys };
-            own.store.put(&name.seal_path(&folder), seal.encode(), BRISK).await
+            own.store.put(&name.seal_path(&folder), Seal::of(&prefix, &point, &name, leaves).encode()).await
         };
         let Some(why) = fresh.read_each(chosen, reseal).await?.or(harm) else { return Ok(()) };
         own.histories.lock().await.entry(folder).or_default().forget();
         self.is_in_doubt.store(true, Relaxed);
         Err(ArchiveError::Damaged(why))
     }
+}
+
+/// Stores the segment whose entries `history` has only in pieces, after its seal, and reads it back.
+async fn store_unstored(archive: &Archive, history: &History) -> Result<u64, ArchiveError> {
+    let History { folder, prefix, point: Some(point), .. } = history else { return Ok(0) };
+    let Some((name, leaves)) = prefix.unstored() else { return Ok(0) };
+    archive.store.put(&name.seal_path(folder), Seal::of(prefix, point, &name, leaves).encode()).await?;
+    archive.store.put(&name.to_string(), leaves.bytes().to_vec()).await?;
+    archive.segment(name).await?;
+    Ok(leaves.bytes().len() as u64)
 }
 
 impl Step<'_> {
@@ -305,10 +362,16 @@ impl Step<'_> {
                 self.prefix.extend(from, &leaves);
                 self.copied += leaves.count();
             }
-            if let Some((name, leaves)) = self.prefix.seal() {
+            let count = self.prefix.count();
+            self.prefix.close();
+            if let Some((name, leaves)) =
+                self.prefix.unstored().filter(|(it, _)| it.number == count && !self.defers)
+            {
+                let leaves = leaves.clone();
                 self.store_seal(&name, &leaves).await?;
                 self.put(&name.to_string(), leaves.bytes().to_vec()).await?;
                 self.archive.segment(name).await?;
+                self.prefix.note_stored();
             }
         }
         match self.prefix.checkpoint() == tree {
@@ -323,7 +386,7 @@ impl Step<'_> {
         let asked = async { Ok::<_, LogError>(self.replica.path(name.end() - 1, checkpoint.size).await) };
         let Some(path) = in_time(self.replica, self.patience, asked).await? else { return Ok(()) };
         let path = path.get(HEIGHT.into()..).ok_or(OTHER_ENTRIES)?.to_vec();
-        let seal = Seal { warrant: self.warrant.clone(), path, keys: keys_in(leaves, 0..SEGMENT) };
+        let seal = Seal { warrant: self.warrant.clone(), path, keys: keys_in(leaves) };
         seal.root_at_end(name).filter(|root| *root == self.prefix.checkpoint().root).ok_or(OTHER_ENTRIES)?;
         self.put(&name.seal_path(&folder_of(cosignatures.origin)), seal.encode()).await
     }
@@ -359,32 +422,27 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Stores the tail's entries from the index `from` on, with their restore point. The piece before began at `last`.
+    /// Stores the entries from the index `start` on, with their restore point. The earlier pieces are in `history`.
     async fn store_piece(
         &mut self,
         folder: &str,
-        last: u64,
-        from: u64,
+        history: &History,
+        start: u64,
         point: RestorePoint,
     ) -> Result<(), ArchiveError> {
-        let (tail, first, tree) = (self.prefix.tail(), self.prefix.tail_start(), self.prefix.checkpoint());
-        let name = PieceName {
-            end: tree.size,
-            start: from.max(first),
-            after: short(tree.root),
-            random: rand::random(),
-        };
-        let mut leaves = Leaves::default();
-        leaves.extend(tail, name.start - first..tail.count())?;
-        let keys = keys_in(tail, last.clamp(first, name.start) - first..name.start - first);
-        let footing = Footing { peaks: self.prefix.peaks(name.start), keys };
-        self.put(&name.path(folder), Piece { base: self.prefix.base(), leaves, point }.encode(&footing)).await
+        let (prefix, tree) = (&self.prefix, self.prefix.checkpoint());
+        // A piece that begins with a segment says that all earlier segments are stored.
+        let start = start - u64::from(prefix.unstored().is_some() && start == prefix.tail_start());
+        let name = PieceName { end: tree.size, start, after: short(tree.root), random: rand::random() };
+        let keys = keys_in(&prefix.leaves(history.start_before(start)..start));
+        let footing = Footing { peaks: prefix.peaks(start), keys };
+        let piece = Piece { base: prefix.base(), leaves: prefix.leaves(start..tree.size), point };
+        self.put(&name.path(folder), piece.encode(&footing)).await
     }
 
     async fn put(&mut self, name: &str, bytes: Vec<u8>) -> Result<(), ArchiveError> {
         self.sent += bytes.len() as u64;
-        let patience = if bytes.len() > 1 << 20 { BULK } else { BRISK };
-        self.archive.store.put(name, bytes, patience).await
+        self.archive.store.put(name, bytes).await
     }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use super::files::damaged;
 
 /// No entry that the rules accept comes near this.
-const MAX_LEAF: usize = 4096;
+pub const MAX_LEAF: usize = 4096;
 
 /// Leaves of the tree, each after its length in two bytes, as in an entry bundle of C2SP tlog-tiles.
 #[derive(Clone, Default, PartialEq, Eq)]

@@ -258,7 +258,7 @@ async fn two_archivers_keep_one_whole_copy_of_few_pieces() {
             assert_eq!(stored_size(&cluster).await, size);
         }
     }
-    assert!(objects(&cluster, "tails/founded").len() <= 258);
+    assert!(objects(&cluster, "tails/founded").len() <= 40);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -380,4 +380,17 @@ async fn a_reader_finds_later_damage_and_an_archiver_gives_old_segments_their_se
     let host = vault(&cluster, "vault");
     fetch_for_restore(&host, &place(&cluster)).await.unwrap();
     assert_eq!(describe(&host).await.unwrap().checkpoint.size, 3 * SEGMENT);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_from_an_archive_whose_log_time_was_ahead_counts_every_later_session_as_lost() {
+    let mut cluster = Cluster::start(1).await;
+    let kept_ms = cluster.notary().await.issue(1).await[0].session.time_ms();
+    cluster.nodes[0].skew.store(7_200_000, std::sync::atomic::Ordering::Relaxed);
+    cluster.notary().await;
+    assert!(take(&cluster, 0).await.unwrap().ends_ms > kept_ms + 3_600_000);
+    cluster.nodes[0].skew.store(0, std::sync::atomic::Ordering::Relaxed);
+    restore(&mut cluster, 0, 0..1).await;
+    let lost = cluster.notary().await.log.lost_intervals(deadline()).await.unwrap();
+    assert!(lost[0].since_ms < kept_ms && lost[0].until_ms < kept_ms + 3_600_000, "{lost:?}");
 }

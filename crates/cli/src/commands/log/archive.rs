@@ -18,6 +18,8 @@ use crate::{failure::Failure, operator::archive_failure, service};
 const STEP: Duration = Duration::from_millis(500);
 /// How soon the archive is first read again, and how soon a turn at that is repeated if the store has failed it.
 const FIRST_CHECK: Duration = Duration::from_secs(20);
+/// How often replaced pieces are deleted. A reader that meets that has to list them again.
+const TIDY: Duration = Duration::from_secs(10);
 /// The archiver isn't ready while the archive is older.
 const STALE: Duration = Duration::from_secs(5);
 /// A failure that lasts is logged this often.
@@ -66,8 +68,9 @@ pub fn run(args: Args) -> Result<(), Failure> {
     let (epochs, replicas) = super::locate(&args.config, Vec::new())?;
     crate::block_on(async {
         let stop = service::terminated();
-        let archiver =
-            Archiver::new(&args.place, epochs.root()).map_err(|it| archive_failure(&args.place, it))?;
+        let archiver = Archiver::new(&args.place, epochs.root())
+            .map_err(|it| archive_failure(&args.place, it))?
+            .deferring();
         let (sent, failures, damage) = Default::default();
         let health = Health {
             entries: 0,
@@ -89,6 +92,7 @@ pub fn run(args: Args) -> Result<(), Failure> {
             () = stop => Ok(()),
             never = locate(Whereabouts::new(replicas, epochs.clone()), found) => match never {},
             error = follow(&archiver, &epochs, seats, &health) => Err(archive_failure(&args.place, error)),
+            never = do_chores(&archiver, &health) => match never {},
             never = check(&archiver, &health) => match never {},
         }
     })
@@ -144,6 +148,28 @@ async fn locate(mut whereabouts: Whereabouts, found: watch::Sender<Vec<String>>)
         seats.retain(|address| !revoked.contains(address));
         found.send_if_modified(|last| std::mem::replace(last, seats) != *last);
         sleep(Whereabouts::PAUSE).await;
+    }
+}
+
+/// Does what is too slow for a step. The archive has every entry without it, so a failure is no lag.
+async fn do_chores(archiver: &Archiver, health: &Mutex<Health>) -> Infallible {
+    let mut tidied = Instant::now();
+    loop {
+        sleep(STEP).await;
+        let chores = async {
+            let sent = archiver.store_segment().await?;
+            health.lock().sent.inc_by(sent);
+            if tidied.elapsed() >= TIDY {
+                tidied = Instant::now();
+                archiver.tidy().await?;
+            }
+            Ok::<_, ArchiveError>(())
+        };
+        if let Err(error) = chores.await {
+            tracing::warn!(%error, "can't store a segment, or delete the pieces that are replaced");
+            health.lock().failures.inc();
+            sleep(TIDY).await;
+        }
     }
 }
 

@@ -39,6 +39,9 @@ pub async fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let back_up = async {
         let archiver = Archiver::new(&place, epochs.root())?;
         let first = archiver.step(&sources).await?;
+        if let Err(error) = archiver.tidy().await {
+            output.note(format_args!("{place} keeps pieces that it no longer needs: {error}."));
+        }
         match archiver.check(if check { Share::All } else { REREAD }).await {
             Err(ArchiveError::Damaged(why)) => {
                 output
