@@ -103,3 +103,17 @@ async fn status_hears_far_replicas_and_says_which_it_has_not_heard() {
     let only_the_dead = |ran: Ran| ran.code == 0 && ran.ok()["unheard_seats"] == serde_json::json!([2]);
     until("the dead seat is unknown", async || only_the_dead(status(&stage))).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_is_not_sent_through_a_session_that_was_prepared_before_the_word() {
+    let mut stage = Stage::new(1, &[]);
+    stage.proved().await;
+    let client = stage.client();
+    let prepared = client.prepare(1024).await.unwrap();
+    lose_a_host(&mut stage, |_| ()).await;
+    declare_gone(&stage, &["--seat", "2"]).ok();
+    stage.proved().await;
+    let request = stage.request().body("a=1");
+    let proved = client.prove_prepared(prepared, &request, &rig::whole_body()).await.unwrap();
+    assert_eq!((proved.stats.setbacks[0].kind(), proved.stats.sessions_lost), ("log_unavailable", 0));
+}

@@ -22,6 +22,7 @@ mod control;
 mod door;
 mod keys;
 mod lookups;
+mod losses;
 mod metrics;
 mod node;
 mod others;

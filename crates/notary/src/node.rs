@@ -120,7 +120,15 @@ impl Notary {
                 drained: CancellationToken::new(),
                 pending: TaskTracker::new(),
             },
-            services: Arc::new(Services { log, keys, compute, room, metrics, draining }),
+            services: Arc::new(Services {
+                log,
+                losses: Default::default(),
+                keys,
+                compute,
+                room,
+                metrics,
+                draining,
+            }),
         };
         Ok(Self { door, config, listener, http, lessee: None })
     }
@@ -145,6 +153,7 @@ impl Notary {
         };
         let mut tasks = JoinSet::new();
         tasks.spawn(reporter.keep());
+        tasks.spawn(door.services.losses.clone().keep(door.services.log.clone()));
         tasks.spawn(door.services.room.clone().keep());
         tasks.spawn(door.services.room.clone().share_demand(door.services.log.clone()));
         tasks.spawn(door.readiness.clock.clone().keep(door.certificate.name().into()));

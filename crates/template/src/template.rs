@@ -94,7 +94,7 @@ impl Template {
         url.parse().is_ok_and(|url| self.login_posts.iter().any(|own| folder(&url).starts_with(&folder(own))))
     }
 
-    /// How long ago the oldest session may have begun.
+    /// How long ago the oldest page may have been asked for.
     pub fn max_age(&self) -> MaxAge {
         self.max_age
     }

@@ -28,7 +28,7 @@ pub enum Frame {
     Protocol(Vec<u8>),
     /// The sender is alive, and has nothing to say.
     Heartbeat,
-    /// The heartbeat of a notary that can't reach the log. Its session can't end in a proof until it does again.
+    /// The heartbeat of a session that couldn't end in a proof just now, mostly because its notary can't reach the log.
     NoLog,
     /// The borrower has read another [`ACK_STEP`](crate::ACK_STEP) bytes of protocol frames.
     Ack,

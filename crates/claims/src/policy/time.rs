@@ -21,6 +21,19 @@ const MAX_AHEAD_MS: u64 = 24 * 3_600_000;
 const BY_AGE: &str = "the page came from a cache, and by its Age header it is";
 const BY_PERMISSION: &str = "the response lets a cache keep it, so the page may be";
 
+/// The longest that a notary keeps a session before its request. The log vouches only for the time in the session's id.
+const LONGEST_PREPARED_MS: u64 = 15 * 60_000;
+
+impl View {
+    /// The earliest time at which its request can have left. A session may have been prepared long before that.
+    pub(super) fn sent_ms(&self) -> u64 {
+        let admitted_ms = self.session().time_ms();
+        self.times.as_ref().map_or(admitted_ms, |times| {
+            (*times.start()).min(admitted_ms.saturating_add(LONGEST_PREPARED_MS))
+        })
+    }
+}
+
 /// What a response's headers say of when it was made.
 pub(crate) struct Stamps {
     /// `Age`: how long a cache has held it.
@@ -38,7 +51,7 @@ pub(crate) struct Stamps {
 impl Stamps {
     /// Fails if the proof hides `Age` or `Date`. Of several values, the oldest counts.
     pub fn of(view: &View) -> Result<Self> {
-        Self::read(view.response_headers(), view.tells_of_cache(), Some(view.session().time_ms()))
+        Self::read(view.response_headers(), view.tells_of_cache(), Some(view.sent_ms()))
     }
 
     /// `fetched_ms` stands in for a missing `Date`, if it is known.
@@ -161,9 +174,9 @@ pub(super) fn shown_values<'a>(headers: &'a [HeaderReport], name: &str) -> Resul
     values.collect()
 }
 
-/// Fails unless the session, and the page that it got, are at most `limit` old.
+/// Fails unless the request, and the page that it got, are at most `limit` old.
 pub(super) fn check_age(view: &View, limit: Duration, now_ms: u64) -> Result<()> {
-    check_stamps(Stamps::of(view)?, limit, (view.session().time_ms(), now_ms))
+    check_stamps(Stamps::of(view)?, limit, (view.sent_ms(), now_ms))
 }
 
 impl Contents {
@@ -180,7 +193,7 @@ impl Contents {
             let stamps = Stamps::of(view)?;
             stamps.check_readable(template.request(view.fetch.request).allows_unreadable_date())?;
             check_age(view, limit, now_ms)?;
-            let began_ms = view.session().time_ms();
+            let began_ms = view.sent_ms();
             let stale_ms = stamps.dated_before(began_ms).max(stamps.cached_ms).max(stamps.permitted_ms?);
             oldest_ms = oldest_ms.max(now_ms.saturating_sub(began_ms).saturating_add(stale_ms));
         }
@@ -188,7 +201,7 @@ impl Contents {
     }
 }
 
-/// [`check_age`] for a page with these `stamps`, whose session began at `began_ms`.
+/// [`check_age`] for a page with these `stamps`, whose request left at `began_ms` or later.
 pub(crate) fn check_stamps(stamps: Stamps, limit: Duration, (began_ms, now_ms): (u64, u64)) -> Result<()> {
     let age_ms = now_ms.saturating_sub(began_ms);
     for (subject, stale_ms) in [

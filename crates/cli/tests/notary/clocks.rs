@@ -90,6 +90,26 @@ async fn no_session_is_admitted_while_the_replicas_clocks_have_taken_log_time_ah
     assert!(is_true(stage.proved().await.capture.attestation.session.time_ms()));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_post_is_not_sent_through_a_session_that_was_prepared_before_log_time_was_reset() {
+    let mut stage = Stage::new(1, &[]);
+    let skew_ms = Arc::new(AtomicI64::new(0));
+    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
+    pause_the_machine(&stage, &skew_ms, 50_000).await;
+    stage.proved().await;
+    let client = stage.client();
+    let prepared = client.prepare(1024).await.unwrap();
+    skew_ms.store(0, Relaxed);
+    until("log time is reset", async || {
+        stage.run(&["log", "reset-time", "--dir", "."]).json(0)["reset"] == true
+    })
+    .await;
+    stage.proved().await;
+    let request = stage.request().body("a=1").secrets(Secrets::Guessable);
+    let proved = client.prove_prepared(prepared, &request, &whole_body()).await.unwrap();
+    assert!(is_true(proved.capture.attestation.session.time_ms()) && proved.stats.sessions_lost == 0);
+}
+
 fn notarys_log(stage: &Stage) -> LogClient {
     let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
     LogClient::connect(&stage.config.replicas, &notary)

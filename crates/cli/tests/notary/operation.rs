@@ -360,3 +360,16 @@ async fn a_notarys_heap_may_have_huge_pages() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_warns_a_prepared_session_before_it_ends_it() {
+    let stage = Stage::new(1, &[]);
+    let mut borrower = Borrower::admit(&stage).await;
+    let prepared = borrower.prepare().await;
+    let _prepared = prepared.complete(&mut borrower.link).await.unwrap();
+    assert!(!borrower.link.traffic().lacks_log);
+    stage.cluster.terminate(NOTARY).unwrap();
+    let fault = borrower.link.watch().await;
+    assert_eq!(fault, blindnotary_wire::Fault::Aborted(blindnotary_wire::Abort::ShuttingDown));
+    assert!(borrower.link.traffic().lacks_log);
+}

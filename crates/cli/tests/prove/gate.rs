@@ -253,3 +253,18 @@ async fn an_error_after_a_lost_last_reply_has_the_sessions_and_the_log_has_the_r
     stage.run(&["disclose", "kept", "-o", "page.proof", "--reveal", BALANCE]).ok();
     stage.assert_balance_proved();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_time_that_a_login_took_is_no_part_of_a_pages_age() {
+    let stage = Stage::simulated(1, &[]);
+    let template = stage.write_changed_template(|template| template["max_age"] = "10s".into());
+    let (client, steps) = stage.watched_client();
+    let login = async {
+        until("a session", async || steps.lock().unwrap().contains(&"prepared")).await;
+        clock::sleep(Duration::from_secs(11)).await;
+        Ok(stage.values().into())
+    };
+    let proved = client.prove_template(&template, login, &crate::template::options()).await.unwrap();
+    let prepared_for = clock::now() - Duration::from_millis(proved.verified.session().time_ms());
+    assert!(proved.verified.age_when_fetched().unwrap() + Duration::from_secs(10) < prepared_for);
+}

@@ -425,6 +425,12 @@ impl LogClient {
         self.0.tracker.contact.lock().as_ref().is_some_and(|contact| contact.at.elapsed() < REACHABLE)
     }
 
+    /// The leader's term, while the log [is reachable](Self::is_reachable).
+    pub fn term(&self) -> Option<u64> {
+        let contact = self.0.tracker.contact.lock();
+        contact.as_ref().filter(|contact| contact.at.elapsed() < REACHABLE).map(|contact| contact.status.term)
+    }
+
     /// Whether the log has for 2 seconds had too few seats that can sign. It may commit all the same, since a replica votes
     /// even without a key of the signing roster. Those seconds count from the first call that finds it so.
     pub fn lacks_signers(&self) -> bool {

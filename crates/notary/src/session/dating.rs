@@ -6,15 +6,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log_client::{ID_LIFETIME, LogClient, LogError};
+use blindnotary_log_client::{ID_LEAD, ID_LIFETIME, LogClient, LogError};
 use blindnotary_session::notary::Committed;
 use blindnotary_trust::{LoggedCommitment, SessionId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::losses::Losses;
+
 /// How long the leader has to confirm an id. Until then the borrower has risked nothing, and can go elsewhere.
 const CONFIRMATION: Duration = Duration::from_secs(10);
+/// The part of an id's lifetime that is kept for a handshake and a response.
+const TO_FINISH: Duration = Duration::from_secs(280);
 /// How far a session's id may be behind log time.
 const ID_TOLERANCE_MS: u64 = 4_000;
 /// How far its commitment may be. Beyond that it gets the log's time, since its request may be spent by then.
@@ -26,6 +30,8 @@ pub(super) struct Dating {
     id: SessionId,
     began: Instant,
     log: LogClient,
+    /// With their last as of the admission. Log time may have been reset since, so a later id can be smaller than that.
+    losses: (Losses, u64),
     /// Whether the id's time is right, once the leader has answered.
     verdict: watch::Receiver<Option<Result<(), LogError>>>,
     _asking: Arc<AbortOnDropHandle<()>>,
@@ -33,17 +39,32 @@ pub(super) struct Dating {
 
 impl Dating {
     /// For a session that has just been admitted. The leader is asked beside its set-up.
-    pub fn new(id: SessionId, log: LogClient) -> Self {
+    pub fn new(id: SessionId, log: LogClient, losses: &Losses) -> Self {
         let (began, (answer, verdict), asked) = (Instant::now(), watch::channel(None), log.clone());
         let asking = tokio::spawn(async move {
             let log_ms = asked.fresh_time_ms(began + CONFIRMATION).await;
             answer.send_replace(Some(log_ms.and_then(|log_ms| check_id(log_ms, read(id, began)))));
         });
-        Self { id, began, log, verdict, _asking: AbortOnDropHandle::new(asking).into() }
+        Self {
+            id,
+            began,
+            log,
+            losses: (losses.clone(), losses.last_ms()),
+            verdict,
+            _asking: AbortOnDropHandle::new(asking).into(),
+        }
     }
 
     pub fn now_ms(&self) -> u64 {
         read(self.id, self.began)
+    }
+
+    /// Whether the log would by now refuse the entries of a session that began its request, though its id was confirmed.
+    pub fn has_lapsed(&self) -> bool {
+        let (id_ms, loss_ms) = (self.id.time_ms(), self.losses.0.last_ms());
+        let [lead_ms, left_ms] = [ID_LEAD, ID_LIFETIME - TO_FINISH].map(|it| it.as_millis() as u64);
+        (loss_ms != self.losses.1 && id_ms < loss_ms)
+            || self.log.now_ms().is_some_and(|log_ms| id_ms > log_ms + lead_ms || id_ms + left_ms < log_ms)
     }
 
     /// When the log stops taking entries for this session.

@@ -24,6 +24,7 @@ use self::pace::Pace;
 use crate::admission::Progress;
 use crate::compute::{Compute, Lost, Stopwatch};
 use crate::keys::Keys;
+use crate::losses::Losses;
 use crate::metrics::{DISCONNECTED, Metrics};
 use crate::room::{Booking, Room};
 use crate::tenant_metrics::TenantCounters;
@@ -31,6 +32,10 @@ use crate::transport::{Line, Link, farewell};
 
 /// How long an append may take before the borrower is told that the log is away, and the session may be evicted.
 const LATE_APPEND: Duration = Duration::from_secs(9);
+
+/// For how long the heartbeats of a prepared session warn that it will end. Its borrower then begins no key exchange,
+/// which would cost the login a session if it crossed the abort.
+const NOTICE: Duration = Duration::from_secs(1);
 
 /// Why a session gave no attestation.
 enum End {
@@ -49,6 +54,7 @@ impl From<Abort> for End {
 /// What every session uses.
 pub(crate) struct Services {
     pub log: LogClient,
+    pub losses: Losses,
     pub keys: Arc<Keys>,
     pub compute: Arc<Compute>,
     pub room: Room,
@@ -89,7 +95,7 @@ impl Session {
         // A pause of this process counts as one tick, so it isn't held against the borrower's pace.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
-            dating: Dating::new(admitted.id, services.log.clone()),
+            dating: Dating::new(admitted.id, services.log.clone(), &services.losses),
             usage: services.metrics.tenants.of(&admitted.tenant),
             services,
             line: Line(link.clone()),
@@ -252,6 +258,7 @@ impl Session {
         let mut pace = Pace::new(self.link.traffic());
         let mut work = pin!(work);
         let mut waited = self.phase != Phase::Response;
+        let mut ending: Option<(Abort, Instant)> = None;
         loop {
             tokio::select! {
                 biased;
@@ -266,11 +273,16 @@ impl Session {
             }
             // Only the borrower knows whether its request can go to another notary, so the session goes on.
             let is_late = pace::limit(self.phase).is_none() && start.elapsed() >= LATE_APPEND;
-            if self.services.log.is_reachable() && !is_late {
+            let has_lapsed = self.dating.has_lapsed();
+            if self.services.log.is_reachable() && !is_late && !has_lapsed && ending.is_none() {
                 self.link.heartbeat()
             } else {
                 self.link.heartbeat_without_log()
             }
+            if let Some((why, _)) = ending.filter(|(_, due)| Instant::now() >= *due) {
+                return Err(why);
+            }
+            let mut give_notice = |why| _ = ending.get_or_insert((why, Instant::now() + HEARTBEAT + NOTICE));
             let mut traffic = self.link.traffic();
             traffic.waiting &= !self.stopwatch.is_queued();
             let behind = pace.is_behind(HEARTBEAT, traffic);
@@ -288,6 +300,9 @@ impl Session {
                 Phase::Commit | Phase::Attest => {
                     self.services.room.lock().set_idle(self.admitted.booking.slot, is_late);
                 }
+                phase @ Phase::Prepared if Instant::now() >= self.deadline => {
+                    give_notice(Abort::Deadline(phase))
+                }
                 phase if Instant::now() >= self.deadline => return Err(Abort::Deadline(phase)),
                 phase @ (Phase::Setup | Phase::Handshake) if behind => return Err(Abort::TooSlow(phase)),
                 phase @ Phase::Response if pace.is_gone() => return Err(Abort::TooSlow(phase)),
@@ -296,8 +311,9 @@ impl Session {
                     return Err(Abort::TooSlow(phase));
                 }
                 Phase::Prepared if behind && self.services.draining.is_cancelled() => {
-                    return Err(Abort::ShuttingDown);
+                    give_notice(Abort::ShuttingDown)
                 }
+                phase @ Phase::Prepared if has_lapsed => give_notice(Abort::LogUnavailable(phase)),
                 Phase::Prepared => {
                     waited &= !behind;
                     let mut room = self.services.room.lock();

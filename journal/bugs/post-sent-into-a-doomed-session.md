@@ -1,0 +1,11 @@
+# A POST was sent into a session that the log was sure to refuse
+
+**Found by** a model that tested borrowers under load and faults.
+
+**How it showed.** After `log reset-time` or `declare-gone`, with every node ready again, a session that had been prepared earlier sent its POST and got no receipt.
+
+**Cause.** An id was confirmed once, at admission.
+
+**Fix.** A notary asks each new leader for the log's last loss, and compares each session's id with that and with log time at every heartbeat. The heartbeat of a lapsed session stops the borrower's gate.
+
+**Test.** `a_post_is_not_sent_through_a_session_that_was_prepared_before_log_time_was_reset`, and `…_before_the_word`.
