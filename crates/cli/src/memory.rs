@@ -2,17 +2,12 @@
 
 use std::path::PathBuf;
 
+pub use blindnotary_client::user_state;
 use blindnotary_log_client::EpochMemory;
 use blindnotary_net::{FleetDir, disk};
 use blindnotary_trust::RootKey;
 
 use crate::deploy::authority::Location;
-
-/// `blindnotary` in `$XDG_STATE_HOME`, or else in `~/.local/state`.
-pub fn user_state() -> Option<PathBuf> {
-    let given = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    Some(given.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("blindnotary"))
-}
 
 /// The epochs of one fleet's log that this user's commands have seen.
 pub fn epochs(root: RootKey) -> EpochMemory {

@@ -6,10 +6,7 @@ use blindnotary_decisions::{
     Error, Kind, Party,
     choice::{Chooser, Memory},
     claims::Claims,
-    login::{
-        budget::{Budget, Budgets},
-        signal::LoginSignal,
-    },
+    login::{budget::Budget, budgets::Budgets, secrets::Key, signal::LoginSignal},
     machine::Roster,
 };
 use blindnotary_proof::{Kept, Template, TemplateCapture, Unfinished};
@@ -354,8 +351,7 @@ impl<P: Platform> Client<P> {
     /// A signal for the login that `reference` stands for, such as a loan's number with the bank's name. If it is
     /// dropped after a handshake has failed and before a login has paid, the next login for that reference pays.
     pub fn signal_for(&self, reference: &str) -> LoginSignal {
-        let key = blake3::derive_key("blindnotary 1 reference", reference.as_bytes());
-        LoginSignal::following(self.context.budgets.of(Some(key)))
+        LoginSignal::following(self.context.budgets.of(Some(Key::of_reference(reference))))
     }
 
     fn attempt(&self) -> AttemptId {

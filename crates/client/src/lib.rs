@@ -25,12 +25,15 @@ mod options;
 mod page;
 mod progress;
 mod session;
+#[cfg(feature = "tokio")]
+mod state;
 mod template;
 
 pub use blindnotary_decisions::{
     Advice, Error, Kind, Party, choice,
     login::{
-        budget::{Budget, Budgets},
+        budget::Budget,
+        budgets::{Budgets, CountStore},
         effects::Effects,
         secrets::{Marks, Secrets},
         signal::LoginSignal,
@@ -62,4 +65,6 @@ pub use config::{Config, ConfigError};
 pub use fetch::Prepared;
 pub use options::{Options, Proved};
 pub use progress::{Progress, Stats};
+#[cfg(feature = "tokio")]
+pub use state::{CountFiles, user_state};
 pub use template::{Login, Preview, TemplateOptions};

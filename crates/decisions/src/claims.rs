@@ -113,6 +113,18 @@ impl Drop for Claim {
 mod tests {
     use super::*;
 
+    /// A search comes back to a notary after its own has only been busy, too.
+    #[test]
+    #[should_panic(expected = "one set has two of the three notaries")]
+    fn known_issue_a_set_whose_notary_is_busy_takes_the_third() {
+        let claims = Claims::default();
+        let _first_pages =
+            [("a", 0), ("b", 1)].map(|(name, set)| claims.of_set(set, 2).claim(name, false).unwrap());
+        let mut busy = claims.of_set(0, 2);
+        assert!(busy.claim("c", false).is_none());
+        assert!(busy.claim("c", false).is_none(), "one set has two of the three notaries");
+    }
+
     #[test]
     fn a_set_leaves_the_third_notary_to_whichever_loses_its_own() {
         let claims = Claims::default();

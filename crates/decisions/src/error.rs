@@ -163,9 +163,7 @@ pub struct Error {
     follows_delivery: bool,
     message: Box<str>,
     refusal: bool,
-    kept: Option<Sessions<Kept>>,
-    /// The sessions, if one of them lacks its attestation.
-    unfinished: Option<Sessions<Unfinished>>,
+    sessions: Option<Box<Sessions>>,
     reason: Option<&'static str>,
     /// This and the rest are thin pointers, since every result has room for an error.
     field: Option<Arc<String>>,
@@ -173,15 +171,14 @@ pub struct Error {
     attempt: Option<Box<AttemptId>>,
 }
 
-struct Sessions<T>(Arc<T>);
-
-impl<T> Clone for Sessions<T> {
-    fn clone(&self) -> Self {
-        Self(self.0.clone())
-    }
+#[derive(Clone, Default)]
+struct Sessions {
+    kept: Option<Arc<Kept>>,
+    /// All of them, if one lacks its attestation.
+    unfinished: Option<Arc<Unfinished>>,
 }
 
-impl<T> fmt::Debug for Sessions<T> {
+impl fmt::Debug for Sessions {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Capture")
     }
@@ -198,8 +195,7 @@ impl Error {
             follows_delivery: false,
             message: message.to_string().into(),
             refusal: false,
-            kept: None,
-            unfinished: None,
+            sessions: None,
             reason: None,
             field: None,
             mismatch: None,
@@ -301,23 +297,26 @@ impl Error {
 
     /// Either kind of capture.
     pub fn kept(&self) -> Option<&Kept> {
-        self.kept.as_ref().map(|sessions| &*sessions.0)
+        self.sessions.as_ref()?.kept.as_deref()
     }
 
     /// Adds the sessions that had been attested when it came about.
-    pub fn keeping(self, capture: Kept) -> Self {
-        Self { kept: Some(Sessions(capture.into())), ..self }
+    pub fn keeping(mut self, capture: Kept) -> Self {
+        self.sessions.get_or_insert_default().kept = Some(capture.into());
+        self
     }
 
     /// Adds the sessions of a proof that has an answer which can't be fetched again.
-    pub fn keeping_unfinished(self, sessions: Unfinished) -> Self {
-        let kept = self.kept.or_else(|| Some(Sessions(sessions.attested()?.into())));
-        Self { kept, unfinished: (!sessions.is_attested()).then(|| Sessions(sessions.into())), ..self }
+    pub fn keeping_unfinished(mut self, sessions: Unfinished) -> Self {
+        let Sessions { kept, unfinished } = &mut **self.sessions.get_or_insert_default();
+        *kept = kept.take().or_else(|| sessions.attested().map(Arc::new));
+        *unfinished = (!sessions.is_attested()).then(|| sessions.into());
+        self
     }
 
     /// All the sessions, if the attestation of one didn't arrive. `Client::finish` gets that from the log.
     pub fn unfinished(&self) -> Option<&Unfinished> {
-        self.unfinished.as_ref().map(|sessions| &*sessions.0)
+        self.sessions.as_ref()?.unfinished.as_deref()
     }
 
     /// The most that can be saved of what was fetched, as a file. It is as secret as the login.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_client::{
-    Choices, Client, Config, DiscloseOptions, Error, Kept, Login, Options, Platform, Proved, Request, Roots,
-    Template, TemplateOptions, Tokio, Unfinished, Values,
+    Budgets, Choices, Client, Config, CountFiles, DiscloseOptions, Error, Kept, Login, Options, Platform,
+    Proved, Request, Roots, Template, TemplateOptions, Tokio, Unfinished, Values,
 };
 
 use blindnotary_proof::Contents;
@@ -216,7 +216,8 @@ impl Prover {
         if let Some(seconds) = settings.retry_seconds {
             client = client.retry_for(Duration::from_secs(seconds.into()));
         }
-        Ok(Self { client, calls: Calls::default() })
+        let budgets = CountFiles::in_user_state().into_iter().fold(Budgets::default(), Budgets::storing);
+        Ok(Self { client: client.budgets(budgets), calls: Calls::default() })
     }
 
     /// Like the plain constructor, with a `store` for the capture. Such a prover should make one proof at a time.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use blindnotary_client::{
-    Advice, AttemptId, Budgets, Client, Config, Error, Party, Unfinished,
+    Advice, AttemptId, Budgets, Client, Config, CountStore, Error, Party, Unfinished,
     choice::{Memory, PATIENCE},
 };
 use blindnotary_flow::Guarded;
@@ -40,6 +40,27 @@ extern "C" {
     /// There is no promise if all is stored. It rejects if a count couldn't be.
     #[wasm_bindgen(method)]
     fn pending(this: &Stores) -> Option<Promise>;
+    /// Where the counts of callers who keep none outlive the program, if there is such a place.
+    #[wasm_bindgen(method, getter)]
+    fn counts(this: &Stores) -> Option<Counts>;
+
+    type Counts;
+    #[wasm_bindgen(method)]
+    fn read(this: &Counts, name: &str) -> u32;
+    #[wasm_bindgen(method)]
+    fn write(this: &Counts, name: &str, lost: u32);
+}
+
+struct StoredCounts(SendWrapper<Counts>);
+
+impl CountStore for StoredCounts {
+    fn read(&self, name: &str) -> u32 {
+        self.0.read(name)
+    }
+
+    fn write(&self, name: &str, lost: u32) {
+        self.0.write(name, lost);
+    }
 }
 
 async fn await_stores(pending: Option<Promise>) -> Result<(), Error> {
@@ -89,6 +110,7 @@ impl Link {
         let irreplaceable = Arc::new(Mutex::new(None));
         let kept = irreplaceable.clone();
         let on_progress = SendWrapper::new(on_progress);
+        let counts = stores.counts().map(|counts| StoredCounts(SendWrapper::new(counts)));
         let stores = SendWrapper::new(stores);
         let keeper = SendWrapper::new(Stores::clone(&stores));
         let mut client = Client::on(platform, &first)?
@@ -101,7 +123,7 @@ impl Link {
             .retry_for(patience)
             .memory(MEMORY.with(Memory::clone))
             .roots(settings::roots(settings.cacert.as_deref())?)
-            .budgets(BUDGETS.with(Budgets::clone))
+            .budgets(counts.into_iter().fold(BUDGETS.with(Budgets::clone), Budgets::storing))
             .on_progress(move |progress| {
                 // A listener that throws must not cost the session.
                 let _ =

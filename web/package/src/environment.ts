@@ -7,6 +7,8 @@ export const environment: {
   /** Frees a buffer now. A browser's collector would let a whole session's download pile up first. */
   free: (bytes: Uint8Array) => void;
   direct?: (resolve: Record<string, string>, overWebSocket: Transport) => Transport;
+  /** Keeps counts of lost sessions beyond the program's end. Neither call throws. */
+  counts?: { read(name: string): number; write(name: string, lost: number): void };
 } = {
   load: (url) => fetch(url),
   webSocket: (url) => new WebSocket(url),

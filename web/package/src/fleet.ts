@@ -60,6 +60,7 @@ export function withFleet<Options extends FleetOptions, T>(
     const abort = () => cancel(signal?.reason);
     const ending = cancelled.catch((error: unknown) => error);
     const stores = {
+      counts: environment.counts,
       keep: (capture?: Uint8Array) => counting.keep(onCapture, capture?.slice()),
       pending: () =>
         halted || counting.pending

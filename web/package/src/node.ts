@@ -5,6 +5,7 @@ import { connect, type Socket as Tcp } from "node:net";
 
 import NodeWebSocket from "ws";
 
+import * as countFiles from "./count-files.js";
 import { environment } from "./environment.js";
 import { Socket } from "./socket.js";
 
@@ -56,6 +57,7 @@ class Closable extends NodeWebSocket {
 
 environment.webSocket = (url) => new Closable(url, { perMessageDeflate: false }) as unknown as WebSocket;
 environment.load = readFile;
+environment.counts = countFiles;
 // Node's sockets may cut several chunks from one buffer.
 environment.free = () => {};
 environment.direct = (resolve, overWebSocket) => ({

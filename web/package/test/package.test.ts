@@ -22,6 +22,7 @@ import type * as Package from "../dist/index.js";
 const packageDir = fileURLToPath(new URL("..", import.meta.url));
 const binaries = process.env.BLINDNOTARY_BIN_DIR ?? join(packageDir, "../../target/release");
 const dir = mkdtempSync(join(tmpdir(), "blindnotary-"));
+process.env.XDG_STATE_HOME = dir;
 const children: ChildProcess[] = [];
 const read = (name: string) => readFileSync(join(dir, name), "utf8");
 const BALANCE = "/accounts/0/balance";
@@ -268,6 +269,9 @@ test("a login's lost sessions are counted across calls, or by the caller", async
   await assert.rejects(api.prove(cut, { ...options, sessionsLost: 2 }), { advice: "log_in_again", sessionsLost: 3 });
   for (let call = 0; call < 3; call++) await api.prove(cut, options).catch(() => {});
   await assert.rejects(api.prove(cut, options), { kind: "login_spent", advice: "log_in_again" });
+  const call = `(await import("blindnotary")).prove(...${JSON.stringify([cut, options])})`;
+  const restarted = ["--input-type=module", "--eval", `${call}.catch(({ kind }) => console.log(kind))`];
+  assert.equal((await promisify(execFile)(process.execPath, restarted, { cwd: dir })).stdout, "login_spent\n");
 });
 
 test("a short value that is hidden allows one lost session, unless the borrower declares it no secret", async () => {

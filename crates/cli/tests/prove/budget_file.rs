@@ -114,6 +114,19 @@ fn a_long_login_of_words_is_counted_under_its_host() {
     assert_eq!([kind(), kind()], ["truncated", "login_spent"]);
 }
 
+#[test]
+#[should_panic(expected = "the PIN got another guess")]
+fn known_issue_a_pin_is_counted_though_the_only_token_beside_it_changes_at_each_run() {
+    let stage = counting();
+    let kinds = ['a', 'b'].map(|tracker| {
+        let cookies = format!("pin=4821; t=Hq7Wd2Ls9Xb4Nc6Vm1Kp8Tz{tracker}");
+        stage.prove_url(&stage.bank.url("/login?cut=9"), &["-b", &cookies], "").json(1)["error"]["kind"]
+            .take()
+    });
+    assert_eq!(kinds[0], "truncated");
+    assert_eq!(kinds[1], "login_spent", "the PIN got another guess");
+}
+
 fn counting() -> Stage {
     Stage { keeps_counts: true, ..Stage::simulated(1, &[]) }
 }

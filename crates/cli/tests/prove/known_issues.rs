@@ -8,6 +8,7 @@ use testbed::clock;
 
 use crate::{
     library::balance,
+    requests::{Scene, page, with},
     rig::{Stage, until},
 };
 
@@ -63,6 +64,47 @@ async fn known_issue_a_third_of_a_megabit_is_too_slow_for_the_handshake() {
     puppet.change(|world| world.byte_time = Duration::from_micros(24));
     let request = stage.request().header("X-Padding", "x".repeat(2000)).unwrap().budget(Budget::resume(2));
     puppet.show(client.prove_prepared(prepared, &request, &balance())).finish().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the pages missed their minute")]
+async fn known_issue_on_a_weak_link_pages_by_cursor_are_set_up_within_their_minute() {
+    let scene = Scene::new();
+    let skeleton = json!({"id": "{owner}", "name": "{holder}", "next": "{next}", "rows": [{"id": "{tx}", "pay": "{pay}"}]});
+    let pages = json!({"most": 6, "cursor": "next", "url": scene.site.url("/tx?c={{next}}")});
+    let lists = json!({"/rows": {"take": "all", "most": 4, "distinct": "tx", "end": {"cursor": true}}});
+    let fields =
+        json!({"tx": {"type": "id"}, "pay": {"type": "amount", "like": "1234.56", "sum_at_least": "401"}});
+    let request = scene.request("/tx?c=page-1", json!({"json": skeleton, "pages": pages, "lists": lists}));
+    scene.write(json!([request]), fields, json!({}));
+    let (proving, puppet) = scene.prove_by_puppet("", |_| {});
+    puppet.change(|world| world.byte_time = Duration::from_nanos(2500));
+    let (tell, told) = std::sync::mpsc::channel();
+    let watcher = puppet.clone();
+    scene.site.serve(move |visit| {
+        tell.send(watcher.world().now).unwrap();
+        let number: u32 = visit.line.rsplit('-').next()?.parse().ok()?;
+        let next = (number < 6).then(|| format!("page-{}", number + 1));
+        let list = json!({"next": next, "rows": [{"id": format!("t{number}"), "pay": 100.25}]});
+        Some((200, with(page(), list).to_string()))
+    });
+    puppet.show(proving).finish().await.unwrap();
+    let times = Vec::from_iter(told.try_iter());
+    assert!(times[times.len() - 1] - times[0] < Duration::from_secs(60), "the pages missed their minute");
+}
+
+#[test]
+#[should_panic(expected = "too_few_notaries")]
+fn known_issue_a_further_set_of_pages_stays_with_a_fleet_that_has_lost_its_notary() {
+    let (mut first, second) = (Stage::new(2, &[]), Stage::new(2, &[]));
+    first.write_template(json!({ "fleets": 2, "notaries": 3 }));
+    let other = second.cluster.path("client.toml").display().to_string();
+    let token = first.token_flag();
+    let flags = ["--var", &token, "--config", "client.toml", "--config", &other];
+    first.prove_template(&flags).ok();
+    first.cluster.kill("notary-1").unwrap();
+    let ran = first.prove_template(&flags);
+    assert_eq!(ran.code, 0, "too_few_notaries: {}", ran.stdout);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,7 +11,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use blindnotary_decisions::{
     Error,
     choice::Memory,
-    login::budget::{Budget, Budgets},
+    login::{budget::Budget, budgets::Budgets},
     watched::Watched,
 };
 use blindnotary_proof::{HeadStart, Template};

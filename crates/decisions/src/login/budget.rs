@@ -4,12 +4,12 @@
 //! price of failing the session if the guess is wrong. It can make that look like anybody's fault. So every
 //! session that gets that far and doesn't end well is counted, whatever the cause seemed to be.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use blindnotary_session::borrower;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::secrets::{Key, Secrets};
+use super::secrets::Secrets;
 use crate::{login::passed::Passed, watched::Watched};
 
 /// The count of the sessions that one login has lost, at all the servers that it reaches. Clones share it.
@@ -134,6 +134,11 @@ impl Budget {
         self.0.wake();
     }
 
+    /// Whether it has clones.
+    pub(super) fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     fn count(&self) -> MutexGuard<'_, Count> {
         self.0.lock()
     }
@@ -236,29 +241,6 @@ impl Drop for Permit {
     }
 }
 
-/// The budgets of the calls that bring none of their own. Clones share them.
-#[derive(Clone, Default)]
-pub struct Budgets {
-    by_key: Arc<Mutex<HashMap<Key, Budget>>>,
-    only: Option<Budget>,
-}
-
-impl Budgets {
-    /// Counts every call in `budget`, for a program that has one login and has only recognised it by its values. Unlike
-    /// a call's own budget, it still advises a new login after any loss.
-    pub fn only(budget: Budget) -> Self {
-        Self { only: Some(budget), ..Self::default() }
-    }
-
-    /// The budget of all calls with this key. Without a key there is no login to count for, beyond the call.
-    pub fn of(&self, key: Option<Key>) -> Budget {
-        let mut budgets = self.by_key.lock();
-        budgets.retain(|_, budget| Arc::strong_count(&budget.0) > 1 || budget.spent() > 0);
-        let known = || key.map(|key| budgets.entry(key).or_default().clone());
-        self.only.clone().or_else(known).unwrap_or_default()
-    }
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
     use futures::FutureExt;
@@ -328,14 +310,5 @@ pub(crate) mod tests {
         drop(other);
         assert!(budget.permit(Secrets::Guessable).now_or_never().unwrap().is_none());
         assert!(budget.permit(Secrets::Random).now_or_never().unwrap().is_some());
-    }
-
-    #[test]
-    fn a_login_is_forgotten_only_if_it_lost_nothing() {
-        let budgets = Budgets::default();
-        drop(run_to(&budgets.of(Some([1; 32])), Stage::Sent));
-        drop(run_to(&budgets.of(Some([2; 32])), Stage::Cleared));
-        assert_eq!(budgets.of(Some([1; 32])).spent(), 1);
-        assert_eq!(budgets.by_key.lock().len(), 1);
     }
 }

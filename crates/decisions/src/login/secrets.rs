@@ -10,7 +10,27 @@ use serde::Deserialize;
 use crate::login::headers::is_browsers_own;
 
 /// The hash by which a client knows a login, or a reference that stands for one.
-pub type Key = [u8; 32];
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Key {
+    /// Of all that it hides. This never leaves memory, since it would confirm a guess at a password.
+    whole: [u8; 32],
+    /// Of its tokens alone, if it has any.
+    tokens: Option<[u8; 32]>,
+}
+
+impl Key {
+    /// The key of a `reference`, which is no secret.
+    pub fn of_reference(reference: &str) -> Self {
+        let whole = blake3::derive_key("blindnotary 1 reference", reference.as_bytes());
+        Self { whole, tokens: Some(whole) }
+    }
+
+    /// The key that goes only by the login's tokens, and a name for it that may be stored.
+    pub(crate) fn storable(self) -> Option<(Self, String)> {
+        let whole = self.tokens?;
+        Some((Self { whole, ..self }, format!("login-{}", &blake3::Hash::from(whole).to_hex()[..12])))
+    }
+}
 
 /// This many characters hold a dozen words, which is more than anyone types as a password.
 const LONGER_THAN_TYPED: usize = 80;
@@ -136,18 +156,22 @@ fn is_long(value: &[u8]) -> bool {
 }
 
 /// What a client knows a login by if its caller keeps no budget: exactly these values, in any order. Beside a long
-/// cookie or bearer token, a short value in the query is left out, since a month changes while the login stays. The key
-/// never leaves memory.
+/// cookie or bearer token, a short value in the query is left out, since a month changes while the login stays.
 pub fn key_of(hidden: &[Hidden<'_>]) -> Option<Key> {
     let has_login = hidden.iter().any(|it| it.is_long_login());
     let lasts = |it: &&Hidden<'_>| !(has_login && it.role == Role::InQuery && !it.is_token());
-    let mut values =
-        Vec::from_iter(hidden.iter().filter(lasts).map(|it| it.bytes).filter(|it| !it.is_empty()));
-    values.sort_unstable();
-    values.dedup();
+    let is_token = |it: &&Hidden<'_>| !it.is_guessable() && it.is_token();
+    Some(Key {
+        whole: hash_of(hidden.iter().filter(lasts))?,
+        tokens: hash_of(hidden.iter().filter(is_token)),
+    })
+}
+
+fn hash_of<'a>(hidden: impl Iterator<Item = &'a Hidden<'a>>) -> Option<[u8; 32]> {
+    let values = BTreeSet::from_iter(hidden.map(|it| it.bytes).filter(|it| !it.is_empty()));
     let mut hasher = blake3::Hasher::new();
     for value in &values {
-        hasher.update(&value.len().to_le_bytes()).update(value);
+        hasher.update(&(value.len() as u64).to_le_bytes()).update(value);
     }
     (!values.is_empty()).then(|| hasher.finalize().into())
 }

@@ -114,7 +114,9 @@ impl Leading {
     /// Whether all the records that count as data have one length, as tickets do that no handshake has shown.
     pub fn may_all_be_tickets(&self) -> bool {
         let counted = &self.lengths[self.skipped().count()..];
-        !self.has_ended && counted.first().is_some_and(|first| counted.iter().all(|len| len == first))
+        // A record of a known ticket's length counts only once all the tickets have come.
+        let are_alike = |first: &usize| counted.iter().all(|len| len == first);
+        !self.has_ended && counted.first().filter(|&&first| !self.is_expected(first)).is_some_and(are_alike)
     }
 
     fn is_expected(&self, len: usize) -> bool {
@@ -148,6 +150,8 @@ mod tests {
         assert_eq!(skipped(&[], &[200, ALERT_LEN]), 202);
         assert_eq!(skipped(&[], &[200; 20]), 400, "the server sends only two");
         assert_eq!(skipped(&[200, 200], &[200]), 400, "both came before the request");
+        assert!(!around_a_request(&[], &[200; 4], &tickets).may_all_be_tickets(), "a padded page");
+        assert!(around_a_request(&[], &[70, 70], &tickets).may_all_be_tickets());
         assert_eq!(skipped(&[1; 20], &[]), MAX_LEADING);
     }
 
