@@ -139,3 +139,13 @@ fn a_hidden_total_over_pages_is_asked_about_ids_that_may_be_positions() {
     assert_refused(drafted([["row-1", "row-2"]; 2]), "?pay.positions?");
     drafted([["t-4471", "t-8812"], ["t-1130", "t-9027"]]).unwrap();
 }
+
+/// The bank cuts its list at four rows, which only a draft could have noticed.
+#[test]
+#[should_panic(expected = "a cut list passes")]
+fn known_issue_a_written_template_can_overstate_the_size_of_a_page() {
+    let page = |rows| debts(rows, json!({}));
+    let mut file: Value = limit(&[page(2), page(4)], "fewer_than:50").unwrap().to_json().parse().unwrap();
+    file["requests"][0]["lists"]["/loans"]["end"]["fewer_than"] = 50.into();
+    assert!(judge(&Template::parse(&file.to_string()).unwrap(), &page(4)).is_err(), "a cut list passes");
+}

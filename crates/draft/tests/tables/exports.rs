@@ -215,3 +215,16 @@ fn a_tables_new_column_is_folded_into_its_template() {
     assert!(blindnotary_draft::fold_change(&mut file, &blindnotary_shape::NewName { place, name }));
     assert_eq!(totals(&Template::parse(&file.to_string()).unwrap(), &wider), "900.00 in, 0.00 out");
 }
+
+/// New York is five hours behind in November, and four in summer.
+#[test]
+#[should_panic(expected = "half past eleven at night")]
+fn known_issue_a_fixed_offset_misdates_one_hour_of_winter() {
+    let page = rows(&[
+        ("2026-11-10T04:30:00Z", "Pay #", "900.00".into()),
+        ("2026-11-14T12:00:00Z", "Rent", "-700.00".into()),
+    ]);
+    let pages = samples(&page.to_string());
+    let template = draft(&pages, &format!("{PLAIN}; utc_offset=-04:00")).unwrap();
+    assert_eq!(report(&template, &pages[0]).unwrap().rows[0].date, "2026-11-09", "half past eleven at night");
+}
