@@ -14,4 +14,6 @@ have yet to fetch wait for it (`web/package/src/turns.ts`). That covers `verify`
 every proof wait: one slow bank would then hold up all borrowers. **Cost.** A large page waits for the slowest call
 under way, and delays new ones. A session that only waits for its login can still be lost to the pause, and is replaced.
 
-**Test.** "a large page's proof waits until another call's POST is attested" in `web/package/test/package.test.ts`.
+**Test.** "without workers, a large page's proof waits until another call's POST is attested" in `web/package/test/package.test.ts`.
+
+**Since then.** [Workers do this arithmetic](../npm-workers.md) after all, which ends those costs. The waiting is left for hosts that allow no worker.

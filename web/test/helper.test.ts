@@ -1,4 +1,4 @@
-// The package's own worker, in real browsers. Whatever becomes of it, the lender must accept the proof.
+// The package's own workers, in real browsers. Whatever becomes of them, the lender must accept the proof.
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
@@ -10,9 +10,10 @@ import { ENTRY, servePackage, sessionOf, type Site } from "./package-site.js";
 import { type Demo, startDemo, stopAll } from "./stage.js";
 
 const SCRIPT = "/dist/helper-worker.js";
+const TASK_SCRIPT = "/dist/task-worker.js";
 const SEEDS_BYTES = 64;
 
-/** Counts the pieces that workers post. `ended` resolves when the package dismisses one. */
+/** Counts the pieces that workers post, and keeps the end of the last result. `ended` resolves when the package dismisses one. */
 const SPY = `
   window.pieces = 0;
   Object.defineProperty(navigator, "hardwareConcurrency", { value: 2 });
@@ -20,7 +21,10 @@ const SPY = `
     window.Worker = class extends Worker {
       constructor(...args) {
         super(...args);
-        this.addEventListener("message", ({ data }) => data && window.pieces++);
+        this.addEventListener("message", ({ data }) => {
+          if (data instanceof Uint8Array) window.pieces++;
+          if (data?.result) window.made = [...data.result.slice(-1000)];
+        });
       }
       terminate() {
         super.terminate();
@@ -48,7 +52,9 @@ for (const brand of BRANDS) {
     after(() => browser.driver.close());
 
     /** Resolves with the number of pieces. With `waits`, the login comes only once the worker is gone. */
-    async function proveOn(site: Site, size: number, waits: boolean): Promise<number> {
+    const proveOn = async (site: Site, size: number, waits: boolean) => (await watch(site, size, waits)).pieces;
+
+    async function watch(site: Site, size: number, waits: boolean) {
       const request = {
         url: new URL(`/api/accounts?size=${size}`, demo.bank).href,
         headers: { Cookie: "session={{session}}" },
@@ -81,7 +87,9 @@ for (const brand of BRANDS) {
       );
       const lender = { ...shared, template, trust: demo.read("trust.json") };
       assert.ok((await blindnotary.verify(Uint8Array.from(proof), lender)).valid);
-      return Number(await page.evaluate("pieces"));
+      const made = (await page.evaluate("window.made")) as number[] | undefined;
+      const isFromWorker = made !== undefined && Buffer.from(proof).includes(Buffer.from(made));
+      return { pieces: Number(await page.evaluate("pieces")), isFromWorker };
     }
 
     for (const size of [1024, 32768]) {
@@ -137,6 +145,11 @@ for (const brand of BRANDS) {
     test("so does one whose worker fails, or never answers", async () => {
       assert.equal(await proveOn({ replaced: { [SCRIPT]: "throw new Error()" } }, 1024, true), 0);
       assert.equal(await proveOn({ replaced: { [SCRIPT]: "" } }, 1024, false), 0);
+    });
+
+    test("a large page's proof is made by a worker, or by the page if the worker is forbidden or never answers", async () => {
+      const sites = [{}, { policy: "worker-src 'none'" }, { replaced: { [TASK_SCRIPT]: "" } }];
+      for (const site of sites) assert.equal((await watch(site, 300_000, false)).isFromWorker, site === sites[0]);
     });
   });
 }

@@ -1,14 +1,14 @@
 //! Making a proof, which can be done before its attestations exist.
 
 use blindnotary_tls::Roots;
-use blindnotary_trust::{Attestation, Trust};
+use blindnotary_trust::{Attestation, SecretKey, Trust};
 
 use crate::{
-    Contents, HandshakeRules, Verified,
+    Contents, HandshakeRules, HeadStart, Verified,
     error::Result,
     evidence::Transcript,
     evidence::check_attestations,
-    file::Unsigned,
+    file::{Unsigned, context},
     policy::{FormatRules, check_sessions},
 };
 
@@ -36,6 +36,13 @@ impl Draft {
         Self { transcripts: transcripts.collect(), contents, unsigned, zero_knowledge, rules: None }
     }
 
+    /// Its slow part, as [`HeadStart::finished`] for a thread that shares no memory with this one: the seed of its
+    /// seal, its context, and the zero-knowledge part. Only a draft of the very same claim takes it.
+    pub fn slow_part(self) -> Vec<u8> {
+        let seed = self.unsigned.seal.as_ref().map(SecretKey::seed).unwrap_or_default();
+        [&seed[..], &self.unsigned.context(), &self.zero_knowledge].concat()
+    }
+
     /// Checks, as a lender will, that the proof is genuine, except for its attestations. Its
     /// zero-knowledge part was checked as it was made.
     pub fn check(mut self, roots: &Roots) -> Result<Checked> {
@@ -50,6 +57,16 @@ impl Draft {
         }
         Ok((self.unsigned.complete(&self.zero_knowledge, attestations), self.contents))
     }
+}
+
+/// The zero-knowledge part from [`Draft::slow_part`], if that is of this claim. `unsigned` then takes the seal that the
+/// part covers.
+pub(crate) fn adopt(head_start: &HeadStart, unsigned: &mut Unsigned) -> Option<Vec<u8>> {
+    let (seed, rest) = head_start.finished.split_first_chunk()?;
+    let seal = SecretKey::from_seed(seed);
+    let zero_knowledge = rest.strip_prefix(&context(&unsigned.bytes, Some(seal.public())))?;
+    unsigned.seal = Some(seal);
+    Some(zero_knowledge.to_vec())
 }
 
 /// A [`Draft`] that a lender will accept once it has valid attestations.

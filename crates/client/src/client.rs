@@ -71,6 +71,7 @@ impl<P: Platform> Client<P> {
             observer: Box::new(|_, _| {}),
             keeper: Box::new(|_| {}),
             stored: Box::new(|| Box::pin(async { Ok(()) })),
+            delegate: None,
             stopping: Default::default(),
             budgets: Budgets::default(),
             memory: Memory::default(),
@@ -107,6 +108,17 @@ impl<P: Platform> Client<P> {
     /// Uses TLS 1.3 with every server, also for a template that doesn't say so, for a lender who requires it.
     pub fn only_tls13(mut self) -> Self {
         self.context.only_tls13 = true;
+        self
+    }
+
+    /// Offers each proof's capture to `delegate`, for a platform whose other threads share no memory with this one.
+    /// It gives the [slow part](blindnotary_proof::Draft::slow_part) of that proof, or `None` to have that made here.
+    #[doc(hidden)]
+    pub fn delegating<F>(mut self, delegate: impl Fn(&[u8]) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Option<Vec<u8>>> + Send + 'static,
+    {
+        self.context.delegate = Some(Box::new(move |capture| Box::pin(delegate(capture))));
         self
     }
 

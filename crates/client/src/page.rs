@@ -167,7 +167,7 @@ impl Hop {
         let Fetched { mut capture, answers, .. } = fetched;
         let (disclosure, trust) = (self.options.disclosure.clone(), fetch.fleet.access.trust.clone());
         capture.earlier = disclosure.earlier.clone();
-        let (head_start, roots) = fetch.context.conclude();
+        let (head_start, roots) = fetch.context.conclude(&|| capture.to_bytes()).await;
         let proving = fetch.context.platform.compute(move || {
             let attached = Draft::of_page(head_start, &capture.recording, &disclosure).and_then(|draft| {
                 draft.check(&roots)?.attach(slice::from_ref(&capture.attestation), &[trust])

@@ -107,7 +107,17 @@ impl SecretKey {
     pub fn generate() -> Self {
         let mut seed = Zeroizing::new([0; 32]);
         fill_random(&mut *seed);
-        Self(Box::new(ed25519_dalek::SigningKey::from_bytes(&seed)))
+        Self::from_seed(&seed)
+    }
+
+    /// The key that has this [seed](Self::seed).
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(Box::new(ed25519_dalek::SigningKey::from_bytes(seed)))
+    }
+
+    /// The random bytes that the key is derived from.
+    pub fn seed(&self) -> Zeroizing<[u8; 32]> {
+        self.0.to_bytes().into()
     }
 
     /// Reads a PKCS#8 PEM file's text.

@@ -6,6 +6,8 @@
 
 #[cfg(feature = "full")]
 mod asks;
+#[cfg(feature = "full")]
+mod delegate;
 mod flow;
 mod helper;
 #[cfg(feature = "full")]

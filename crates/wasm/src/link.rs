@@ -11,7 +11,7 @@ use blindnotary_client::{
 };
 use blindnotary_flow::Guarded;
 use futures::future::{Either, select};
-use js_sys::{Function, Promise};
+use js_sys::{Function, Promise, Uint8Array};
 use send_wrapper::SendWrapper;
 use serde::Deserialize;
 use wasm_bindgen::prelude::*;
@@ -150,6 +150,20 @@ pub fn new_tag(attempt: &str) -> Result<String, Failure> {
 }
 
 impl Link {
+    /// Offers the proof's slow part to `delegate`, which gets the capture and `choices`, and returns a promise of it.
+    pub(crate) fn delegating(self, delegate: Function, choices: String) -> Self {
+        let delegate = SendWrapper::new(delegate);
+        let client = self.client.delegating(move |capture| {
+            let offered =
+                delegate.call2(&JsValue::NULL, &Uint8Array::from(capture), &choices.as_str().into());
+            SendWrapper::new(async move {
+                let part = JsFuture::from(Promise::resolve(&offered.ok()?)).await.ok()?;
+                Some(part.dyn_into::<Uint8Array>().ok()?.to_vec())
+            })
+        });
+        Self { client, ..self }
+    }
+
     /// Dropping the work closes its sockets. An answer that can't be fetched again outlives that, in the failure.
     pub(crate) async fn run<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, JsValue> {
         let cancelled = async {

@@ -96,15 +96,16 @@ pub async fn prove(
     settings: String,
     prepared: Option<Sessions>,
     on_sessions_lost: Option<Function>,
+    delegate: Function,
 ) -> Result<Outcome, JsValue> {
     let mut settings = Settings::new(&settings)?;
     let budget = settings.take("sessionsLost")?.map(|lost| counting(lost, on_sessions_lost));
     let secrets = settings.take("secrets")?;
-    let options = Options {
-        bind: settings.take("bind")?,
-        follow_redirects: settings.take("followRedirects")?.unwrap_or_default(),
-        disclosure: settings.rest::<DiscloseOptions>()?.disclosure().map_err(usage)?,
-    };
+    let bind = settings.take("bind")?;
+    let follow_redirects = settings.take("followRedirects")?.unwrap_or_default();
+    let link = link.delegating(delegate, settings.json());
+    let disclosure = settings.rest::<DiscloseOptions>()?.disclosure().map_err(usage)?;
+    let options = Options { bind, follow_redirects, disclosure };
     let request = request(&page, body)?;
     let request = budget.iter().cloned().fold(request, Request::budget);
     let request = secrets.into_iter().fold(request, Request::secrets);

@@ -24,6 +24,11 @@ impl Settings {
         Ok(only.rest::<BTreeMap<String, T>>()?.into_values().next())
     }
 
+    /// Those that haven't been taken.
+    pub fn json(&self) -> String {
+        Value::Object(self.0.clone()).to_string()
+    }
+
     pub fn rest<T: DeserializeOwned>(self) -> Result<T, Failure> {
         Ok(typed(self.0)?)
     }

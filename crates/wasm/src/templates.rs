@@ -203,7 +203,7 @@ pub fn counting(lost: u32, listener: Option<Function>) -> Budget {
 }
 
 /// Gives `listener` the report as JSON. If there can be none, the finished proof says why.
-fn previewing(listener: Function) -> Preview {
+pub fn previewing(listener: Function) -> Preview {
     Arc::new(move |contents| {
         if let Ok(report) = contents.report() {
             drop(listener.call1(&JsValue::NULL, &json!(report).to_string().into()));
@@ -213,6 +213,7 @@ fn previewing(listener: Function) -> Preview {
 
 /// Proves a template. Its sessions are prepared until `login` resolves, with the JSON of its sources.
 #[wasm_bindgen]
+#[allow(clippy::too_many_arguments, reason = "each is a value of JavaScript's")]
 pub async fn prove_template(
     link: Link,
     template: String,
@@ -221,12 +222,14 @@ pub async fn prove_template(
     signal: Option<Signal>,
     on_sessions_lost: Option<Function>,
     on_preview: Option<Function>,
+    delegate: Function,
 ) -> Result<Outcome, JsValue> {
     let template = parse(&template)?;
     let mut settings = Settings::new(&settings)?;
     let bind = settings.take("bind")?.ok_or_else(|| usage("give the loan's reference as `bind`"))?;
     let signal = signal.map(|signal| signal.0).unwrap_or_default();
     let secrets = settings.take("secrets")?;
+    let link = link.delegating(delegate, settings.json());
     let options = TemplateOptions {
         bind,
         choices: settings.rest()?,

@@ -19,6 +19,7 @@ interface Way {
   halt: (error: unknown) => void;
   counting: Counting;
   attempt: string;
+  turn: Turn;
 }
 
 /** Runs `work` on the way to the fleet, in a `begun` attempt or a new one. It gets the options that aren't the fleet's. */
@@ -81,7 +82,7 @@ export function withFleet<Options extends FleetOptions, T>(
       const settings = encode({ configs, attempt, notaries, retrySeconds, cacert });
       const link = new rust.Link(settings, transport, listener, stores, ending);
       const beforeFetching = () => Promise.race([cancelled, turn.beforeFetching()]);
-      return await work({ link, transport, beforeFetching, halt, counting, attempt }, others);
+      return await work({ link, transport, beforeFetching, halt, counting, attempt, turn }, others);
     } catch (error) {
       // The store's own error says more, unless a request has left that the caller must know of.
       const hasLeft =

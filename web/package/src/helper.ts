@@ -54,8 +54,14 @@ class Helper extends Socket {
 /** Where there is no worker to be had, this throws or the socket ends, and the module does that work itself. */
 export function helper(seeds: Uint8Array): Socket {
   if (!(navigator.hardwareConcurrency > 1)) throw new Error("a worker would only hold the session up");
-  // In Firefox, a worker that starts another just after opening a WebSocket sometimes hangs for ever in that call.
-  // Only Chromium is known not to.
-  if (typeof document === "undefined" && !navigator.userAgent.includes("Chrome/")) throw new Error("it isn't safe");
+  checkWorkersAreSafe();
   return new Helper(seeds);
+}
+
+/**
+ * In Firefox, a worker that starts another just after opening a WebSocket sometimes hangs for ever in that call. Only
+ * Chromium is known not to.
+ */
+export function checkWorkersAreSafe(): void {
+  if (typeof document === "undefined" && !navigator.userAgent.includes("Chrome/")) throw new Error("it isn't safe");
 }

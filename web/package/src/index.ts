@@ -3,7 +3,6 @@
 import { checkEngine } from "./engine.js";
 import { attemptOf, keep, split, take, withFleet } from "./fleet.js";
 import { bytes, call, encode, encodeDemands, rust, text, unpack } from "./module.js";
-import { inTurn } from "./turns.js";
 import type {
   Change,
   Choices,
@@ -19,6 +18,7 @@ import type {
   Verified,
   VerifyOptions,
 } from "./types.js";
+import { delegate, offline } from "./workers.js";
 
 export * from "./ask.js";
 export * from "./flow.js";
@@ -44,12 +44,10 @@ export function verify(
 ): Promise<Verified & { [Name in "template" | "sessions"]: NonNullable<Verified[Name]> }>;
 export function verify(proof: Uint8Array, options: VerifyOptions): Promise<Verified>;
 export function verify(proof: Uint8Array, options: VerifyOptions): Promise<Verified> {
-  return call(async () => {
+  return call(() => {
     checkEngine();
     const demands = encodeDemands(options);
-    const outcome = await inTurn(bytes(proof, "proof"), (file) => rust.verify(file, demands));
-    const body = outcome.body() as Verified["body"];
-    return { ...unpack<Verified>(outcome).fields, ...(body && { body }) };
+    return offline({ task: "verify", file: bytes(proof, "proof"), text: demands });
   });
 }
 
@@ -87,12 +85,7 @@ export function mergeTrust(one: string, other: string): Promise<string> {
 
 /** Makes another proof from a capture, offline. A template's capture takes only `Choices`. */
 export function disclose(capture: Uint8Array, options: Disclosure | Choices): Promise<Disclosed> {
-  return call(async () => {
-    const choices = encode(options);
-    const outcome = await inTurn(bytes(capture, "capture"), (file) => rust.disclose(file, choices));
-    const { fields, proof } = unpack<Pick<Disclosed, "view">>(outcome);
-    return { ...fields, proof };
-  });
+  return call(() => offline({ task: "disclose", text: encode(options), file: bytes(capture, "capture") }));
 }
 
 /**
@@ -117,10 +110,11 @@ export function prepare(options: PrepareOptions): Promise<Prepared> {
 export function prove(request: PageRequest, options: ProveOptions): Promise<Proved> {
   return withFleet(
     options,
-    async ({ link, beforeFetching, halt, counting }, { prepared, onSessionsLost, ...others }) => {
+    async ({ link, beforeFetching, halt, counting, turn }, { prepared, onSessionsLost, ...others }) => {
       const order = [...split(request), encode(others)] as const;
       await beforeFetching();
-      const outcome = await rust.prove(link, ...order, take(prepared), counting.storing(onSessionsLost, halt));
+      const store = counting.storing(onSessionsLost, halt);
+      const outcome = await rust.prove(link, ...order, take(prepared), store, delegate(turn));
       const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
       return { ...fields, ...files };
     },

@@ -25,11 +25,22 @@ export async function call<T>(work: () => T | Promise<T>): Promise<T> {
   try {
     return await work();
   } catch (thrown) {
-    if (!(thrown instanceof rust.Outcome)) throw thrown;
-    const { fields, capture } = unpack<FailureFacts & { message: string }>(thrown);
-    const { message, ...facts } = fields;
-    throw new BlindnotaryError(message, facts, capture.length ? capture : undefined);
+    throw thrown instanceof rust.Outcome ? errorOf(failureOf(thrown)) : thrown;
   }
+}
+
+/** What the module has thrown, in a form that can pass between threads. */
+export interface Failure {
+  fields: FailureFacts & { message: string };
+  capture: Uint8Array;
+}
+
+export function failureOf(thrown: rust.Outcome): Failure {
+  return unpack(thrown);
+}
+
+export function errorOf({ fields: { message, ...facts }, capture }: Failure): BlindnotaryError {
+  return new BlindnotaryError(message, facts, capture.length ? capture : undefined);
 }
 
 export function unpack<Fields>(outcome: rust.Outcome) {

@@ -2,6 +2,8 @@
 
 import { readFile } from "node:fs/promises";
 import { connect, type Socket as Tcp } from "node:net";
+import { availableParallelism } from "node:os";
+import { Worker } from "node:worker_threads";
 
 import NodeWebSocket from "ws";
 
@@ -60,6 +62,19 @@ environment.load = readFile;
 environment.counts = countFiles;
 // Node's sockets may cut several chunks from one buffer.
 environment.free = () => {};
+environment.taskWorker = {
+  cores: availableParallelism(),
+  start(hear, fail) {
+    // A worker refuses some of the program's own flags, such as --input-type.
+    const worker = new Worker(new URL("./node-task-worker.js", import.meta.url), { execArgv: [] });
+    worker.on("message", hear).on("error", fail).on("exit", fail);
+    return {
+      post: (message, transfer) => worker.postMessage(message, transfer),
+      keepProgramAlive: (keeps) => (keeps ? worker.ref() : worker.unref()),
+      terminate: () => void worker.terminate(),
+    };
+  },
+};
 environment.direct = (resolve, overWebSocket) => ({
   relays: [],
   notary(address) {

@@ -7,8 +7,10 @@ import type { Template } from "./generated/Template.js";
 import { bytes, call, encode, plain, rust, text, unpack } from "./module.js";
 import { countingOf, type LoginSignal, shareSignal, UNSTORED } from "./signal.js";
 import { serversOf } from "./spares.js";
-import { inTurn } from "./turns.js";
+import type { Preview } from "./tasks.js";
+import type { Turn } from "./turns.js";
 import type { Choices, Counted, Losses, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
+import { delegate, offline } from "./workers.js";
 
 export type { Hole } from "./generated/Hole.js";
 export type { TemplateField } from "./generated/TemplateField.js";
@@ -74,7 +76,7 @@ export async function proveTemplate(template: string, options: TemplateOptions):
   signal?.addEventListener("abort", abort);
   return withFleet(
     { ...rest, signal: ended.signal },
-    async ({ link, transport: { spares }, beforeFetching, halt, counting }, others) => {
+    async ({ link, transport: { spares }, beforeFetching, halt, counting, turn }, others) => {
       const sources = given.then((json) => beforeFetching().then(() => json, abandon));
       const servers = loggingIn ? serversOf(await readTemplate(template)) : [];
       const renew = () => spares?.renew(servers);
@@ -82,7 +84,7 @@ export async function proveTemplate(template: string, options: TemplateOptions):
       loggingIn?.addEventListener("activity", renew);
       void sources.then(stop);
       // It is called in the midst of the work, so that a worker's message leaves before the slow part begins.
-      const preview = onPreview && ((json: string) => onPreview(JSON.parse(json) as Verified));
+      const preview = onPreview && previewingOnce(onPreview, turn);
       const proving = async () =>
         rust.prove_template(
           link,
@@ -92,6 +94,7 @@ export async function proveTemplate(template: string, options: TemplateOptions):
           shareSignal(loggingIn),
           counting.storing(onSessionsLost, halt),
           preview,
+          delegate(turn, preview),
         );
       const unstored = (event: Event) => halt((event as CustomEvent).detail);
       loggingIn?.addEventListener(UNSTORED, unstored);
@@ -104,6 +107,20 @@ export async function proveTemplate(template: string, options: TemplateOptions):
     },
     countingOf(loggingIn),
   ).finally(() => signal?.removeEventListener("abort", abort));
+}
+
+/** A worker that makes the slow part reaches the preview first, and the module reaches it again afterwards. */
+function previewingOnce(listener: (view: Verified) => void, turn: Turn): Preview {
+  let isShown = false;
+  return (json) => {
+    if (isShown || turn.hasEnded) return;
+    isShown = true;
+    try {
+      listener(JSON.parse(json) as Verified);
+    } catch {
+      // A listener that throws must not cost the proof.
+    }
+  };
 }
 
 /** Whether a finished proof discloses exactly what its preview did. Only what vouches for it may have been added. */
@@ -122,7 +139,7 @@ export function disclosesSame(preview: Verified, finished: Verified): boolean {
 
 /** The text of each match of a field with `any`, in the order that `picks` counts them. */
 export function candidates(capture: Uint8Array, field: string): Promise<string[]> {
-  return call(() => inTurn(bytes(capture, "capture"), (file) => rust.candidates(file, field)));
+  return call(() => offline({ task: "candidates", file: bytes(capture, "capture"), text: field }));
 }
 
 /** Says what `proveTemplate` would make of a login and of its option `allow`, without sending anything. */

@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, execFileSync, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import type { IncomingMessage } from "node:http";
 import { createServer as createTlsServer, get, request as send } from "node:https";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
@@ -12,10 +13,11 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
-import { after, before, test } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath, pathToFileURL } from "node:url";
 import { promisify } from "node:util";
+import type { Worker } from "node:worker_threads";
 
 import type * as Package from "../dist/index.js";
 
@@ -46,6 +48,8 @@ function templateOf(url: string, least?: string): string {
 }
 
 let api: typeof Package;
+/** The package as a bundler may leave it, without its workers' script. */
+let workerless: typeof Package;
 let bank: { host: string; port: number; cookie: string; balance: string };
 let relay: string;
 let request: Package.PageRequest;
@@ -93,6 +97,9 @@ before(
     npm(dir, "install", "--offline", pack(packageDir), pack(join(packageDir, "../node_modules/ws")));
     writeFileSync(join(dir, "entry.mjs"), 'export * from "blindnotary";');
     api = (await import(pathToFileURL(join(dir, "entry.mjs")).href)) as typeof Package;
+    const filter = (path: string) => !path.endsWith("node-task-worker.js");
+    cpSync(join(dir, "node_modules/blindnotary"), join(dir, "workerless"), { recursive: true, filter });
+    workerless = (await import(pathToFileURL(join(dir, "workerless/dist/node.js")).href)) as typeof Package;
 
     start("blindnotary", "cluster", "up", "--dir", ".", "--notaries", "2", "--replicas", "3");
     const printed: Record<string, string> = {};
@@ -612,32 +619,162 @@ test("neither a listener that throws nor the abort of a call with a bad option e
   assert.equal(said, "true true");
 });
 
-test("a large page's proof waits until another call's POST is attested", async (t) => {
-  const events: string[] = [];
-  let answerPost = () => {};
-  let isPosted = () => {};
-  const posted = new Promise<void>((resolve) => (isPosted = resolve));
+/** Starts a POST at a site that answers it only when told to, and gives a way to prove that site's other pages. */
+async function besidePost(t: TestContext, { prove }: typeof Package) {
+  const ended: string[] = [];
+  let isPosted: (answer: () => void) => void;
+  const posted = new Promise<() => void>((resolve) => (isPosted = resolve));
   const tls = { cert: read("bank/chain.pem"), key: read("bank/key.pem") };
   const site = createTlsServer(tls, ({ method, url }, response) => {
     const answer = (page: object) =>
       void response.setHeader("Content-Type", "application/json").end(JSON.stringify(page));
+    if (url === "/moved") return void response.writeHead(302, { Location: "/small", "Content-Length": 0 }).end();
     if (method !== "POST") return answer({ filler: "x".repeat(url === "/large" ? 300_000 : 1), name: "Ann" });
-    answerPost = () => answer({ name: "Bob" });
-    isPosted();
+    isPosted(() => answer({ name: "Bob" }));
   }).listen(0, "127.0.0.1");
   t.after(() => (site.closeAllConnections(), site.close()));
   await once(site, "listening");
   const server = `${bank.host}:${(site.address() as AddressInfo).port}`;
   const options = { ...borrower, resolve: { [server]: "127.0.0.1" }, reveal: ["/name"], revealQuery: [] };
-  const prove = (path: string, body?: string, onProgress?: Package.FleetOptions["onProgress"]) =>
-    api.prove({ url: `https://${server}${path}`, body }, { ...options, onProgress }).then(() => events.push(path));
-  const post = prove("/order", "kind=letter");
-  await posted;
-  await prove("/small");
-  // Arithmetic that didn't wait would begin within this time, and keep the timer from firing until it was over.
-  await prove("/large", undefined, ({ step }) => step === "proving" && setTimeout(answerPost, 2000));
+  const urlOf = (path: string) => `https://${server}${path}`;
+  const get = (path: string, others: Partial<Package.ProveOptions> = {}, body?: string) =>
+    prove(
+      { url: urlOf(path), body, headers: { Cookie: `session=${randomUUID()}` } },
+      { ...options, ...others },
+    ).finally(() => ended.push(path));
+  const stop = new AbortController();
+  const post = get("/order", { signal: stop.signal }, "kind=letter");
+  return { ended, urlOf, get, post, stop, answerPost: await posted };
+}
+
+/** A lender who accepts a part of a page. */
+const ofPart = (): Package.VerifyOptions => ({ ...lender, allowV1Template: true });
+
+/** Every worker that the package has started, and who hears their results. */
+const workers = new Set<Worker>();
+let hearResult: (result: unknown) => void = () => {};
+process.on("worker", (worker) => {
+  workers.add(worker.prependListener("message", ({ result }: { result?: unknown }) => result && hearResult(result)));
+});
+
+/** Gives a test of whether a proof holds what a worker has made since this call. */
+function watchWorkers(): (proof: Uint8Array) => boolean {
+  const parts: Uint8Array[] = [];
+  hearResult = (result) => result instanceof Uint8Array && parts.push(result.slice(-1000));
+  return (proof) => parts.some((part) => Buffer.from(proof).includes(Buffer.from(part)));
+}
+
+test("while a POST waits, workers make other calls' proofs, small and large", async (t) => {
+  const { ended, urlOf, get, post, answerPost } = await besidePost(t, api);
+  const isFromWorker = watchWorkers();
+  const proved = await Promise.all([get("/small"), get("/large"), get("/moved", { followRedirects: true })]);
+  assert.ok(!ended.includes("/order"));
+  answerPost();
+  assert.deepEqual((await post).view.fields, { "/name": "Bob" });
+  for (const [at, { proof }] of proved.entries()) {
+    const { fields } = await api.verify(proof, { ...ofPart(), url: urlOf(at === 1 ? "/large" : "/small") });
+    assert.deepEqual([fields, isFromWorker(proof)], [{ "/name": "Ann" }, true]);
+  }
+});
+
+test("a refusal that a worker meets is worded as any other, and keeps the capture", async (t) => {
+  const { get, post, answerPost } = await besidePost(t, api);
+  const refusal = (await get("/large", { reveal: ["/nam"] }).catch((it: unknown) => it)) as Package.BlindnotaryError;
+  answerPost();
   await post;
-  assert.deepEqual(events, ["/small", "/order", "/large"]);
+  assert.equal(refusal.kind, "selector");
+  await assert.rejects(api.disclose(refusal.capture!, { reveal: ["/nam"] }), { name: refusal.name, kind: "selector" });
+  const { view } = await api.disclose(refusal.capture!, { reveal: ["/name"], agree: LAYOUT });
+  assert.deepEqual(view.fields, { "/name": "Ann" });
+});
+
+test("a worker that dies costs no proof", async () => {
+  const { proof } = await api.prove(request, { ...borrower, reveal: [BALANCE] });
+  await api.verify(proof, ofPart());
+  const verifying = api.verify(proof, ofPart());
+  await new Promise(setImmediate);
+  await Promise.all([...workers].map((worker) => worker.terminate()));
+  assert.deepEqual([(await verifying).valid, (await api.verify(proof, ofPart())).valid], [true, true]);
+});
+
+test("an abort while a POST's proof is with a worker leaves its capture", async (t) => {
+  const first = await besidePost(t, api);
+  const { post, stop, answerPost } = await besidePost(t, api);
+  hearResult = (result) => result instanceof Uint8Array && stop.abort();
+  answerPost();
+  const { capture } = (await post.catch((it: unknown) => it)) as Package.BlindnotaryError | Package.Proved;
+  assert.ok(stop.signal.aborted);
+  first.answerPost();
+  await first.post;
+  const { view } = await api.disclose(capture!, { reveal: ["/name"], agree: LAYOUT });
+  assert.deepEqual(view.fields, { "/name": "Bob" });
+});
+
+test("without workers, a large page's proof waits until another call's POST is attested", async (t) => {
+  const { ended, get, post, answerPost } = await besidePost(t, workerless);
+  await get("/small");
+  // Arithmetic that didn't wait would begin within this time, and keep the timer from firing until it was over.
+  await get("/large", { onProgress: ({ step }) => step === "proving" && setTimeout(answerPost, 2000) });
+  await post;
+  assert.deepEqual(ended, ["/small", "/order", "/large"]);
+});
+
+test("without workers, sockets are read between one small proof and the next", async (t) => {
+  const shown = { reveal: [BALANCE], revealQuery: ["size"], agree: LAYOUT };
+  const { capture } = await api.prove(request, { ...borrower, ...shown });
+  // Node runs an immediate only after it has polled its sockets.
+  let polls = 0;
+  let next = setImmediate(function count() {
+    polls++;
+    next = setImmediate(count);
+  });
+  t.after(() => clearImmediate(next));
+  const seen = await Promise.all([1, 2, 3].map(() => workerless.disclose(capture, shown).then(() => polls)));
+  assert.equal(new Set(seen).size, 3);
+});
+
+for (const hasWorkers of [true, false]) {
+  test(`${hasWorkers ? "with" : "without"} workers, a verify keeps no ready session from its login`, async () => {
+    const { LoginSignal, proveTemplate, verify } = hasWorkers ? api : workerless;
+    const earlier = await api.prove(request, { ...borrower, reveal: [BALANCE] });
+    const { config, cacert, resolve } = borrower;
+    const fleet = { config, ...atOneNotary(), cacert, resolve, allow: ["harbor.test", "reads"], willReview: true };
+    const steps: string[] = [];
+    const previews: Package.Verified[] = [];
+    let isReady!: () => void;
+    let verifying!: Promise<Package.Verified>;
+    const login = new Promise<void>((resolve) => (isReady = resolve)).then(async () => {
+      verifying = verify(earlier.proof, ofPart());
+      await sleep(100);
+      return { vars: { session: bank.cookie.split("=")[1]! } };
+    });
+    // A borrower who has yet to log in, so that the first is never alone.
+    const idle = new AbortController();
+    const template = templateOf(request.url.replace(/\?.*/, ""));
+    const waiting = proveTemplate(template, { ...fleet, bind: "8", login: new Promise(() => {}), signal: idle.signal });
+    const isFromWorker = watchWorkers();
+    const loggingIn = new LoginSignal();
+    loggingIn.submitted();
+    const { proof, view } = await proveTemplate(template, {
+      ...{ ...fleet, bind: "7", login, loggingIn },
+      onProgress: ({ step }) => steps.push(step) && step === "ready" && isReady(),
+      onPreview: (preview) => previews.push(preview),
+    }).finally(() => idle.abort());
+    await assert.rejects(waiting, { name: "AbortError" });
+    assert.deepEqual([steps.filter((step) => step === "preparing").length, (await verifying).valid], [1, true]);
+    assert.deepEqual([previews.map((it) => api.disclosesSame(it, view)), isFromWorker(proof)], [[true], hasWorkers]);
+    assert.ok((await api.verify(proof, { trust: lender.trust, cacert, template, bind: "7" })).valid);
+  });
+}
+
+test("an idle worker keeps no program from ending, and a busy one does", async () => {
+  const said = await runProgram(`
+    process.on("worker", () => console.log("worker"));
+    const { proof } = await api.prove(request, borrower);
+    const checked = () => api.verify(proof, ${JSON.stringify(ofPart())});
+    console.log((await checked()).valid, (await checked()).valid);
+    setTimeout(() => console.log("kept alive"), 9000).unref();`);
+  assert.equal(said, "worker\ntrue true");
 });
 
 test("an abort after a POST has left loses nothing, and one during a GET waits for nothing", async (t) => {

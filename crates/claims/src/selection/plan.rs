@@ -14,6 +14,7 @@ use crate::{
     file::Unsigned,
     http::Responses,
     tape::{Effort, Tape},
+    unattested::adopt,
 };
 
 /// What a proof of one page claims, as its file has it.
@@ -55,13 +56,16 @@ impl Reading {
     pub fn prove(
         self,
         head_start: HeadStart,
-        (unsigned, sessions): (Unsigned, Vec<Evidence>),
+        (mut unsigned, sessions): (Unsigned, Vec<Evidence>),
         recordings: &[&Recording],
     ) -> Result<Draft> {
         let transcripts = sessions.into_iter().map(|it| Transcript { records: Vec::new(), ..it.transcript });
         let transcripts = Vec::from_iter(transcripts);
         unsigned.check_room(self.relations.proof_len())?;
-        let zero_knowledge = self.relations.prove(head_start, recordings, &unsigned.context())?;
+        let zero_knowledge = match adopt(&head_start, &mut unsigned) {
+            Some(made) => made,
+            None => self.relations.prove(head_start, recordings, &unsigned.context())?,
+        };
         Ok(Draft::proved(&Vec::from_iter(&transcripts), self.contents, unsigned, zero_knowledge))
     }
 }

@@ -20,6 +20,7 @@ use crate::{
     Choices, ConsentItem, Contents, Draft, HeadStart, Recording, Redirected,
     consent::SentValues,
     error::{Kind, Result},
+    unattested::adopt,
 };
 
 /// A claim, and what only its prover knows.
@@ -53,9 +54,12 @@ pub(crate) fn draft(
     reading.contents.check_documents()?;
     reading.contents.accounts = accounts;
     preview(&reading.contents);
-    let unsigned = plan.claim.unsigned(template);
+    let mut unsigned = plan.claim.unsigned(template);
     unsigned.check_room(reading.proof_len())?;
-    let zero_knowledge = reading.prove(head_start, recordings, &plan.picks, &unsigned.context())?;
+    let zero_knowledge = match adopt(&head_start, &mut unsigned) {
+        Some(made) => made,
+        None => reading.prove(head_start, recordings, &plan.picks, &unsigned.context())?,
+    };
     Ok(Draft::proved(&plan.claim.transcripts(), reading.contents, unsigned, zero_knowledge))
 }
 

@@ -25,6 +25,7 @@ use blindnotary_transport::{
 use blindnotary_trust::SessionId;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use zeroize::Zeroizing;
 
 use self::{
     idle::IdleWork,
@@ -41,6 +42,9 @@ type Observer = dyn Fn(Option<SessionId>, &Progress<'_>) + Send + Sync;
 /// Waits for whatever the caller is storing, and fails if a count of lost sessions couldn't be stored.
 type Stored = dyn Fn() -> BoxFuture<'static, Result<(), Error>> + Send + Sync;
 
+/// Makes the slow part of the proof of a capture's file on another thread, if it can.
+type Delegate = dyn Fn(&[u8]) -> BoxFuture<'static, Option<Vec<u8>>> + Send + Sync;
+
 pub struct Context<P> {
     pub platform: Arc<P>,
     pub roots: Roots,
@@ -55,6 +59,7 @@ pub struct Context<P> {
     pub observer: Box<Observer>,
     pub keeper: Box<Keeper>,
     pub stored: Box<Stored>,
+    pub delegate: Option<Box<Delegate>>,
     pub stopping: Stopping,
     pub budgets: Budgets,
     pub memory: Memory,
@@ -87,9 +92,14 @@ impl<P: Platform> Context<P> {
     ///
     /// That proof takes longer if a hidden bound holds. So a notary or a relay would learn whether one does from anything
     /// that waited for the proof, or that only shared a core with it.
-    pub fn conclude(&self) -> (HeadStart, Roots) {
+    pub async fn conclude(&self, capture: &(dyn Fn() -> Zeroizing<Vec<u8>> + Sync)) -> (HeadStart, Roots) {
         self.platform.close_spares();
-        (self.idle_work.take(), self.roots.clone())
+        let mut head_start = self.idle_work.take();
+        if let Some(delegate) = &self.delegate {
+            let delegated = delegate(&capture());
+            head_start.finished = delegated.await.unwrap_or_default().into();
+        }
+        (head_start, self.roots.clone())
     }
 
     /// An ordinary connection to a server. With no notary to tell the time, this machine's clock judges the chain.

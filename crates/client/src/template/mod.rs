@@ -283,7 +283,7 @@ async fn disclose<P: Platform>(
         context.report(Progress::Proving);
     }
     let (capture, options) = (run.capture(), options.clone());
-    let (head_start, roots) = context.conclude();
+    let (head_start, roots) = context.conclude(&|| capture.to_bytes()).await;
     let work = move || {
         let draft = options.draft(head_start, &capture);
         match draft.and_then(|draft| draft.check(&roots)?.attach(&capture.attestations(), &trust)) {

@@ -92,6 +92,8 @@ impl Share {
 #[derive(Default)]
 pub struct HeadStart {
     shares: [Option<Share>; SHARES.len()],
+    /// What another thread has made of this very proof, if it did all the work. Only the caller can read it.
+    pub finished: Zeroizing<Vec<u8>>,
 }
 
 impl HeadStart {
