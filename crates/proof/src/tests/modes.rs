@@ -286,7 +286,7 @@ fn a_request_in_two_records_is_taken_only_if_it_is_cut_in_its_head_and_the_marke
         let head = alone.len() - 15;
         // The borrower can send the rest once the page has come, and the marker is then answered all the same.
         for cut in [head, head + 3, alone.len() - 1, alone.len(), request.len() - 3] {
-            refused(prove((&request, &both), cut), Kind::Request, "only a part of a body");
+            refused(prove((request, &both), cut), Kind::Request, "only a part of a body");
         }
         let like_a_marker =
             alone.replace("15", "26").replace("&type=credit", "\r\nConnection: close\r\n\r\n");
