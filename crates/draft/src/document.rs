@@ -76,7 +76,7 @@ fn end_series(interview: &mut Interview, request: &mut Value) {
     } else if request["partial"] != true {
         interview.notes.push(format!(
             "A customer with fewer than {most} files gets a proof only if the bank lists them, and the template takes all \
-             of that list. With --set {name}=true any number will do, and the report says that some may be missing."
+             of that list, as --set ID.end=… makes it. With --set {name}=true any number will do, and the report says that some may be missing."
         ));
     }
 }

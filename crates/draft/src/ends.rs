@@ -128,13 +128,15 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
         )?;
     }
     let mut limit = longest;
-    if firsts.iter().all(|it| it.rows == longest) && own.is_outer {
+    let are_alike = firsts.iter().all(|it| it.rows == longest);
+    // A bank may have only so many sections, and then no sample can have more.
+    if own.is_outer && (are_alike || size == Some(longest + 1)) {
         let problem = format!(
-            "all samples have {longest} rows in {name}, and that counts as whole, though the bank may cut it there"
+            "no sample has more than {longest} rows in {name}, and that many count as whole, though the bank may cut it there"
         );
         interview.doubt(rows("fixed"), &problem, "add a customer who has more")?;
         limit += 1;
-    } else if longest < 2 || firsts.iter().all(|it| it.rows == longest) {
+    } else if longest < 2 || are_alike {
         return Err(Error(format!(
             "nothing shows that the bank gives a list as long as {} at once, so no sample's list could be \
              proved whole in {name}. Add a customer with a long list, the longer the better",

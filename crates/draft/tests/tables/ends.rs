@@ -149,3 +149,22 @@ fn known_issue_a_written_template_can_overstate_the_size_of_a_page() {
     file["requests"][0]["lists"]["/loans"]["end"]["fewer_than"] = 50.into();
     assert!(judge(&Template::parse(&file.to_string()).unwrap(), &page(4)).is_err(), "a cut list passes");
 }
+
+#[test]
+fn a_list_of_statements_can_be_drafted_to_end_their_series() {
+    let list = |name: &str, rows: usize| {
+        let rows = Vec::from_iter((0..rows).map(|it| json!({"id": format!("{name}-{}", 4711 + 13 * it)})));
+        json!({"name": name, "files": rows}).to_string()
+    };
+    let login = json!({"Cookie": "sid={{sid}}"});
+    let file = json!({"version": 4, "link_by_login": true, "requests": [
+        {"url": "https://bank.example/files", "headers": login},
+        {"url": "https://bank.example/files/{{file}}", "headers": login, "no_uploads": true, "document": "Statement",
+            "content_type": "application/pdf", "pages": {"most": 12, "each": "file"}}]});
+    let pointers = [("holder", Kind::Name, "Ann"), ("file", Kind::Id, "Ann-4711")];
+    let pointers = pointers.map(|(name, kind, text)| Pointer { name: name.into(), kind, text: text.into() });
+    let draft = Draft::new(&file.to_string(), pointers.into(), None, NOW_MS).unwrap();
+    let said = answers("set file.end=fewer_than:50; set file.list2=2; free rest");
+    let template = finish(draft, &[list("Ann", 2), list("Bob", 9)], &said).unwrap();
+    assert!(template.shape().unwrap().fields().any(|it| it.name == "file" && !it.is_picked));
+}
