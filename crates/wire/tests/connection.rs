@@ -246,7 +246,7 @@ async fn the_largest_message_of_each_kind_arrives() {
         others: others.clone(),
         place: Some(place.into()),
     };
-    let (mut borrower, notary) = pair().await;
+    let (borrower, notary) = pair().await;
     for message in [
         Message::Greeting(Greeting { protocol: u8::MAX, name, region, load, others }),
         Message::Refused(refusal),
