@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use blindnotary_shape::table::{Zone, clock, rounds_up};
+use jiff::civil::Time;
 use serde_json::{Value, json};
 
 use crate::{
-    Error, Result,
+    Beside, Error, Result,
     interview::Interview,
     spelling::{self, Written},
     table::key,
@@ -25,8 +26,9 @@ pub fn dates(interview: &mut Interview, texts: &[String]) -> Result<Value> {
         )));
     }
     crate::file::remove(&mut dates, "type");
-    let zones = Vec::from_iter(texts.iter().filter_map(|it| Some(clock(it)?.1)));
-    let mut is_utc = like.contains("1798675200") || zones.contains(&Zone::Utc);
+    let is_number = like.contains("1798675200");
+    let zones = Vec::from_iter(texts.iter().filter(|_| !is_number).filter_map(|it| Some(clock(it)?.1)));
+    let mut is_utc = is_number || zones.contains(&Zone::Utc);
     if zones.contains(&Zone::Unnamed) {
         let choices =
             [("local", "the bank's own time"), ("utc", "UTC")].map(|it| (it.0.to_owned(), it.1.to_owned()));
@@ -47,6 +49,20 @@ pub fn dates(interview: &mut Interview, texts: &[String]) -> Result<Value> {
         ),
         false => interview.setting(&key(interview, "utc_offset")),
     };
+    let is_midnight = |text: &String| match is_number {
+        true => text
+            .trim_matches(|c: char| !c.is_ascii_digit())
+            .parse()
+            .is_ok_and(|it: u64| it.is_multiple_of(86_400)),
+        false => clock(text).is_some_and(|it| it.0 == Time::midnight()),
+    };
+    if is_utc && offset.is_some_and(|it| it.starts_with('-')) && texts.iter().all(is_midnight) {
+        interview.doubt(
+            Beside::of_rows("table.midnight".to_owned(), texts[0].clone(), Vec::new()),
+            "each row gets the day before the one that is written, though every time is midnight and may be only a day",
+            "set table.utc_offset=+00:00",
+        )?;
+    }
     offset.into_iter().for_each(|offset| dates["utc_offset"] = offset.into());
     Ok(dates)
 }

@@ -144,7 +144,10 @@ fn real_decimals_are_never_cut() {
 #[test]
 fn a_time_in_utc_needs_the_banks_zone() {
     let page = |time: &str| {
-        rows(&[(time, "Pay #", "900.00".into()), (&time.replace("01", "14"), "Rent", "-700.00".into())])
+        rows(&[
+            (time, "Pay #", "900.00".into()),
+            (&time.replacen("1101", "1114", 1).replace("-01", "-14"), "Rent", "-700.00".into()),
+        ])
     };
     let day = |time: &str, said: &str| {
         let pages = samples(&page(time).to_string());
@@ -153,7 +156,10 @@ fn a_time_in_utc_needs_the_banks_zone() {
     };
     assert_refused(day("2026-11-01T22:40:00Z", ""), "?table.utc_offset?");
     assert_refused(day("2026-11-01 22:40", ""), "?table.times?");
+    assert_refused(day("2026-11-01T00:00:00Z", "utc_offset=-05:00"), "?table.midnight?");
     for (time, said, expected) in [
+        ("20261101224000[0:GMT]", "utc_offset=+10:00", "2026-11-02"),
+        ("20261101224000[-5:EST]", "utc_offset=-05:00", "2026-11-01"),
         ("2026-11-01T22:40:00.5+00:00", "utc_offset=+10:00", "2026-11-02"),
         ("2026-11-01 10:40 PM", "times=utc; utc_offset=+02:00", "2026-11-02"),
         ("2026-11-01 22:40", "times=local; utc_offset=+10:00", "2026-11-01"),

@@ -96,9 +96,12 @@ pub enum Zone {
 
 /// The hour and the minute in the `text` of a date, if it has them.
 pub fn clock(text: &str) -> Option<(Time, Zone)> {
-    let (before, after) = text.split_once(':')?;
-    let digits = before.bytes().rev().take(2).take_while(u8::is_ascii_digit).count();
-    let hour: i8 = before[before.len() - digits..].parse().ok()?;
+    let (hour, after) = compact_hour(text).or_else(|| {
+        let (before, after) = text.split_once(':')?;
+        let digits = before.bytes().rev().take(2).take_while(u8::is_ascii_digit).count();
+        Some((&before[before.len() - digits..], after))
+    })?;
+    let hour: i8 = hour.parse().ok()?;
     let (minute, rest) = after.split_at_checked(2)?;
     let rest = rest.trim_start_matches(|c: char| c.is_ascii_digit() || ":.,".contains(c));
     let rest = rest.trim_start().to_ascii_uppercase();
@@ -114,6 +117,14 @@ pub fn clock(text: &str) -> Option<(Time, Zone)> {
         _ => Zone::Local,
     };
     Some((Time::new(hour, minute.parse().ok()?, 0, 0).ok()?, zone))
+}
+
+/// The hour in a `text` such as `20261231T2240` or OFX's `20261231224000`, and what follows it.
+fn compact_hour(text: &str) -> Option<(&str, &str)> {
+    let is_number = |part: Option<&str>| part.is_some_and(|it| it.bytes().all(|byte| byte.is_ascii_digit()));
+    let time = text.get(8..).filter(|_| is_number(text.get(..8)))?;
+    let time = time.strip_prefix(['T', ' ']).unwrap_or(time);
+    is_number(time.get(..4)).then(|| time.split_at(2))
 }
 
 /// A memo without its digits, which may be a day's or an amount's in a line such as `Balance at 31.12.2026`.
