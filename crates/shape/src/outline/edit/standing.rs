@@ -80,7 +80,7 @@ impl Judged<'_> {
         let after = parts.iter().filter(|it| it.span.start >= self.end).take_while(is_bare);
         let is_unread_amount = |node: &Node| {
             let mut parts = node.token().into_iter().flat_map(|it| &it.parts);
-            parts.any(|part| part.written.contains("{like ") || part.written.contains("{amount "))
+            parts.any(|part| ["{like ", "{amount ", "{unsigned "].iter().any(|it| part.written.contains(it)))
         };
         let mut ahead = parts
             .iter()
