@@ -16,7 +16,7 @@ An attestation can't be recovered without the certificate of its key, so one los
 
 ## What a restore believes
 
-The first idea was to have a quorum sign the whole restore point. That changes the replicas' protocol, and does nothing for stored archives. It turned out that a new epoch needs none of the unsigned part. Its seats are the signers' roster, its term comes from the clocks at the first start, and log time has a lower bound in the entries. So a restore derives all three.
+The first idea was to have a quorum sign the whole restore point. That changes the replicas' protocol, and does nothing for stored archives. It turned out that a new epoch needs none of the unsigned part. Its seats are the signers' roster, its term comes from the clocks at the first start, and the last session tells log time to within seconds. So a restore derives all three.
 
 That has a cost: the lost interval of a quiet log begins at its last session, and not at its last backup. It also has two gains. Any beginning of a history can be restored, down to an empty one, so a damaged archive always gives a log to recover into. And a quiet log needs no piece each minute for its time.
 

@@ -235,3 +235,30 @@ async fn a_restore_that_is_given_up_leaves_the_earlier_log_and_a_folder_that_can
     on_replica(&stage.cluster, &node, "--adopt", "epochs/2.toml").refused(1, "signed for other folders");
     resume(&mut stage, &FIRST[..1], "").await;
 }
+
+#[tokio::test]
+async fn a_host_that_has_erased_its_earlier_key_still_counts_for_that_key() {
+    let mut stage = stopped().await;
+    reseat(&mut stage, 5);
+    for name in FIRST {
+        fs::remove_file(stage.cluster.node(name).config().with_file_name("identity.key")).unwrap();
+    }
+    restore(&stage, &["replica-2", "replica-3", "replica-4"]).refused(1, "replica-0, replica-1. For 1 more");
+    restore(&stage, &[&FIRST[..], &ADDED].concat()).ok();
+}
+
+#[tokio::test]
+async fn a_change_of_seats_needs_every_certificate_and_leaves_no_key_of_a_run_that_was_cut_off() {
+    let stage = stopped().await;
+    let (damaged, abandoned) = (
+        stage.cluster.path("certificates/replica-2.cert"),
+        stage.cluster.path("rosters/1/seat-0/roster-1-0.key"),
+    );
+    let sound = fs::read(&damaged).unwrap();
+    fs::write(&damaged, &sound[..10]).unwrap();
+    run(&stage, "log seats 5 --dir . --offline").refused(1, "replica-2.cert");
+    fs::write(damaged, sound).unwrap();
+    blindnotary_net::disk::write_key(&abandoned, &blindnotary_trust::SecretKey::generate()).unwrap();
+    run(&stage, "log seats 5 --dir . --offline").ok();
+    assert_eq!((abandoned.exists(), fs::read_dir(abandoned.parent().unwrap()).unwrap().count()), (false, 2));
+}

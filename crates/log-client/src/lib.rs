@@ -15,6 +15,7 @@ mod clock;
 #[doc(hidden)]
 pub mod epochs;
 mod error;
+mod names;
 pub mod platform;
 #[doc(hidden)]
 pub mod protocol;

@@ -4,7 +4,7 @@
 
 use std::{io, net::SocketAddr, sync::OnceLock, time::Duration};
 
-use blindnotary_net::{ListenError, congestion::prefer_cubic};
+use blindnotary_net::{ListenError, congestion::prefer_cubic, connect_to_any};
 use futures::{
     StreamExt,
     future::BoxFuture,
@@ -15,6 +15,11 @@ use tokio::{
     net::TcpStream,
     task::JoinHandle,
 };
+
+use crate::names::NAMES;
+
+/// Long enough for a resolver to give up on one name server, and to ask the next.
+const FIRST_LOOKUP: Duration = Duration::from_secs(7);
 
 /// Bytes in both directions, in order.
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -58,11 +63,20 @@ pub fn gossip_stalls() -> bool {
     SIMULATOR.get().is_some_and(|simulator| simulator.gossip_stalls())
 }
 
+/// Waits for the first lookup of these names, so that a command's own deadlines begin after that.
+pub(crate) async fn await_names(addresses: &[String]) {
+    let new = addresses.iter().filter(|name| SIMULATOR.get().is_none() && !NAMES.has_tried(name));
+    let lookups = Vec::from_iter(new.map(|name| NAMES.addresses(name)));
+    if !lookups.is_empty() {
+        tokio::time::timeout(FIRST_LOOKUP, futures::future::join_all(lookups)).await.ok();
+    }
+}
+
 pub(crate) async fn dial(address: &str) -> io::Result<Socket> {
     match SIMULATOR.get() {
         Some(simulator) => simulator.dial(address).await,
         None => {
-            let socket = TcpStream::connect(address).await.inspect(prefer_cubic)?;
+            let socket = connect_to_any(NAMES.addresses(address).await?).await.inspect(prefer_cubic)?;
             // Otherwise the kernel goes on sending after the caller has gone, and a dead notary's key may be registered
             // minutes later, which its successor takes for a thief's.
             socket.set_zero_linger()?;

@@ -28,6 +28,8 @@ pub struct Keyring {
     pub newest: Credentials,
     /// Each key that is still on the disk, with its file.
     keys: Mutex<Vec<(Credentials, PathBuf)>>,
+    /// The keys of earlier rosters that this host has erased. Their certificates stay.
+    erased: Vec<PublicKey>,
 }
 
 fn roster_of(key: &Credentials) -> u32 {
@@ -38,12 +40,12 @@ impl Keyring {
     /// Reads every key in `folder`. All must be for one seat of one fleet.
     pub fn load(folder: &Path) -> Result<Self, FileError> {
         let mut keys = Vec::new();
-        let files = match fs::read_dir(folder).and_then(Iterator::collect) {
+        let files: Vec<fs::DirEntry> = match fs::read_dir(folder).and_then(Iterator::collect) {
             // The missing key's own error says what to do.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
             files => files.map_err(FileError::at(folder))?,
         };
-        for file in files {
+        for file in &files {
             if file
                 .file_name()
                 .to_str()
@@ -71,7 +73,17 @@ impl Keyring {
                 return Err(FileError::at(path)(why));
             }
         }
-        Ok(Self { newest: keys[keys.len() - 1].0.clone(), keys: keys.into() })
+        let newest = keys[keys.len() - 1].0.clone();
+        let own = newest.certificate();
+        let erased = (files.iter().map(fs::DirEntry::path))
+            .filter(|file| {
+                file.extension().is_some_and(|it| it == "cert") && !file.with_extension("key").exists()
+            })
+            .filter_map(|file| Credentials::read_certificate(&file).ok())
+            .filter(|it| it.seat() == own.seat() && it.roster().number < own.roster().number)
+            .map(|it| it.key())
+            .collect();
+        Ok(Self { newest, keys: keys.into(), erased })
     }
 
     /// Its key in the roster of this number.
@@ -79,10 +91,11 @@ impl Keyring {
         self.keys.lock().iter().map(|(key, _)| key).find(|key| roster_of(key) == roster).cloned()
     }
 
-    /// Its keys other than the newest.
+    /// Its keys other than the newest, even those that it has erased.
     pub fn earlier_keys(&self) -> Vec<PublicKey> {
-        let newest = self.newest.certificate().key();
-        self.keys.lock().iter().map(|(key, _)| key.certificate().key()).filter(|key| *key != newest).collect()
+        let (newest, keys) = (self.newest.certificate().key(), self.keys.lock());
+        let kept = keys.iter().map(|(key, _)| key.certificate().key()).filter(|key| *key != newest);
+        kept.chain(self.erased.iter().copied()).collect()
     }
 
     /// Whether it has the key of a roster before this one.

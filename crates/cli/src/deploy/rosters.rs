@@ -5,7 +5,11 @@
 //! rosters/N/change.json   the change, signed
 //! ```
 
-use std::{fs, io, path::PathBuf, time::Duration};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use blindnotary_log::roster_key_file;
 use blindnotary_log_client::{EpochMemory, Reader};
@@ -114,6 +118,7 @@ impl SignedChange {
 
     /// Gives each seat that stays a key in the roster of `root`, unless it has one, and signs the change to that roster.
     pub fn sign(fleet: &FleetDir, root: &Root, epochs: &EpochMemory) -> Result<Self, Failure> {
+        fleet.check_certificates()?;
         let (own, former): (Vec<_>, Vec<_>) = fleet
             .certificates(|member| member.seat().is_some())
             .into_iter()
@@ -162,12 +167,20 @@ fn give_key(fleet: &FleetDir, root: &Root, seat: u8, certified: &[Certificate]) 
         _ => {
             let identity = root.enroll(&name, Role::Replica, Some(seat)).map_err(unsigned)?;
             erase(path.clone())?;
+            erase_uncertified(disk::parent(&path))?;
             disk::write_key(&path, identity.secret())?;
             recover_record(fleet, identity.certificate())?;
             identity.certificate().clone()
         }
     };
     Ok(Credentials::write_certificate(&path.with_extension("cert"), &certificate)?)
+}
+
+/// A run that was cut off drew another nonce for its roster. Its key would keep a replica from starting.
+fn erase_uncertified(folder: &Path) -> Result<(), FileError> {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|file| file.path());
+    let keys = files.filter(|file| file.extension().is_some_and(|it| it == "key"));
+    keys.filter(|key| matches!(key.with_extension("cert").try_exists(), Ok(false))).try_for_each(erase)
 }
 
 fn erase(path: PathBuf) -> Result<(), FileError> {

@@ -85,6 +85,7 @@ pub fn check_abandoned(epoch: u32, seen: &EpochMemory, abandoned: Option<u32>) -
 impl Survey {
     /// Asks the replicas at `addresses`. Those that don't answer within `patience` are [unheard](Self::unheard).
     pub async fn take(addresses: &[String], fleet: impl Into<EpochMemory>, patience: Duration) -> Self {
+        crate::platform::await_names(addresses).await;
         let (replicas, unheard, epochs) = (Vec::new(), addresses.to_vec(), fleet.into());
         Self { replicas, unheard, patience, epochs, abandoned: None }.ask_again(&[], patience).await
     }

@@ -451,6 +451,11 @@ impl LogClient {
         gone::Survey::take(&self.0.replicas, &self.0.tracker.epochs, patience).await
     }
 
+    /// Waits a few seconds at most for the replicas' names to be looked up, if they have never been.
+    pub async fn await_names(&self) {
+        crate::platform::await_names(&self.0.replicas).await;
+    }
+
     /// Whether any replica has shown the root's revocation of `node`. `false` is up to date only while the log
     /// [is reachable](Self::is_reachable).
     pub fn is_revoked(&self, node: &Certificate) -> bool {

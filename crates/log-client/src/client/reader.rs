@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     epochs::EpochMemory,
     error::LogError,
+    platform::await_names,
     protocol::{
         level,
         message::{Listing, Peering, Reply, Request},
@@ -52,6 +53,7 @@ impl Reader {
     /// Finds each seat: at the one among `addresses` at which it answers, or else where a replica says it is now.
     pub async fn follow_moves(addresses: &[String], fleet: impl Into<EpochMemory>) -> Located {
         let epochs = fleet.into();
+        await_names(addresses).await;
         let ask = async |address: &String| {
             let reader = Self::new(address, &epochs);
             let answer = async { Some((reader.status().await.ok()?, reader.certificate().await.ok()?)) };
@@ -95,6 +97,7 @@ impl Reader {
         fleet: impl Into<EpochMemory>,
     ) -> Result<(Self, u64), LogError> {
         let epochs = fleet.into();
+        await_names(addresses).await;
         let open = async |address: &String| {
             let reader = Self::new(address, &epochs);
             let (head, signed) = reader.heads().await?;
@@ -291,6 +294,7 @@ impl Reader {
         remote: &Remote<P>,
         request: Request<P>,
     ) -> Result<Reply<P>, LogError> {
+        await_names(std::slice::from_ref(&self.address)).await;
         let deadline = Instant::now() + PATIENCE;
         loop {
             let reply = match remote.call(&request, PATIENCE).await {

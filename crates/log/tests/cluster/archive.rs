@@ -394,3 +394,23 @@ async fn a_restore_from_an_archive_whose_log_time_was_ahead_counts_every_later_s
     let lost = cluster.notary().await.log.lost_intervals(deadline()).await.unwrap();
     assert!(lost[0].since_ms < kept_ms && lost[0].until_ms < kept_ms + 3_600_000, "{lost:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the audit notices that the newest piece is gone")]
+async fn known_issue_an_audit_takes_the_loss_of_an_archives_newest_piece_for_lag() {
+    let cluster = Cluster::start(1).await;
+    for _ in 0..2 {
+        cluster.notary().await.issue(1).await;
+        take(&cluster, 0).await.unwrap();
+    }
+    fs::remove_file(&objects(&cluster, "tails/founded")[1]).unwrap();
+    let (state, archive) = (cluster.path("audit"), reader(&cluster));
+    let audit = blindnotary_log_tools::audit_with(
+        &state,
+        &cluster.addresses,
+        cluster.root.key(),
+        Some(&archive),
+        |_, _| (),
+    );
+    assert!(audit.await.is_err(), "the audit notices that the newest piece is gone");
+}

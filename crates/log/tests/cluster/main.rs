@@ -17,6 +17,7 @@ mod limits;
 mod losses;
 mod memory;
 mod monitor;
+mod namesakes;
 mod open_epochs;
 mod origins;
 mod peers;

@@ -137,6 +137,7 @@ struct Detail {
 impl Overview {
     /// Asks the log. If that waits for a seat, the error says so.
     pub async fn take(log: &LogClient, enrolled: &Enrolled) -> Result<Self, LogError> {
+        log.await_names().await;
         let (fleet, mut replicas) =
             tokio::join!(Self::ask_leader(log, enrolled), log.survey(REPLICA_PATIENCE));
         let fleet = match fleet {

@@ -119,6 +119,8 @@ fn add_seats(fleet: &mut FleetDir, addresses: impl IntoIterator<Item = String>) 
 /// needs none.
 fn sign(Args { count, location, after, .. }: &Args) -> Result<Option<SignedChange>, Failure> {
     let fleet = FleetDir::load(&location.dir)?;
+    // The certificates say which roster is the latest, and which keys must be retired.
+    fleet.check_certificates()?;
     let mut trust = read_trust(&fleet)?;
     Register::open(location, &fleet).merge_into(&mut trust);
     // Lenders refuse the receipts of every roster that this one supersedes.

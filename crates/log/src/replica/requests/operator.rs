@@ -97,7 +97,16 @@ impl Desk {
         let mut running = self.board.lock().named(&name);
         running
             .extend(replicas.chain([core.credentials.certificate().clone()]).filter(|it| it.name() == name));
-        let mut found = core.read(move |ledger| ledger.notaries_called(&name)).await?;
+        let called = name.clone();
+        let (mut nodes, mut found) =
+            (core.read(move |ledger| ledger.unrevoked_called(&called)).await?, Vec::new());
+        // In many small jobs, since a long one would pass for a hung disk.
+        while let Some(&node) = nodes.first() {
+            let name = name.clone();
+            let near = core.read(move |ledger| ledger.certificates_near(&name, node)).await?;
+            found.extend(near.into_iter().filter(|it| nodes.remove(&it.node_id())));
+            nodes.remove(&node);
+        }
         found.extend(running);
         Ok(found)
     }

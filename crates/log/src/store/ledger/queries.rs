@@ -11,6 +11,7 @@ use blindnotary_trust::{Certificate, Checkpoint, Entry, KeyId, NodeId, PublicKey
 use super::Ledger;
 use crate::{
     judge::History,
+    store::leaves::Leaves,
     store::segment::{
         KeyTerm, NAME, REGISTRATION, RESEAT, RETIREMENT, SessionTerm, count_term, name_term, notary_in,
         session_of, session_term,
@@ -149,34 +150,38 @@ impl Ledger {
     }
 
     /// The notaries that have registered a key under `name`, and aren't revoked.
-    pub fn notaries_called(&self, name: &str) -> io::Result<Vec<Certificate>> {
+    pub fn unrevoked_called(&self, name: &str) -> io::Result<BTreeSet<NodeId>> {
         let mut nodes = self.named(name)?;
         for revocation in
             self.head().revocations.iter().filter(|it| it.name == name && self.is_revoked(it.key))
         {
             nodes.remove(&revocation.key.node_id());
         }
-        nodes.into_iter().filter_map(|node| self.certificate(name, node).transpose()).collect()
+        Ok(nodes)
     }
 
-    /// The certificate of `node` in one of its entries. For one that has long stopped, this reads a whole segment.
-    fn certificate(&self, name: &str, node: NodeId) -> io::Result<Option<Certificate>> {
-        let of_node = |entry: &Entry| notary_in(entry).filter(|notary| notary.node_id() == node).cloned();
+    /// Certificates of notaries called `name`, with that of `node` among them. It reads one segment at most, and gives
+    /// all that it finds there, so a name's many starts don't each cost a reading.
+    pub fn certificates_near(&self, name: &str, node: NodeId) -> io::Result<Vec<Certificate>> {
+        let namesakes = |leaves: &Leaves| {
+            // Few leaves have the name, and looking for it is far quicker than decoding them all.
+            let search = memchr::memmem::Finder::new(name);
+            let entries = leaves.iter().filter(|leaf| search.find(leaf).is_some()).flat_map(Entry::from_leaf);
+            entries.filter_map(|entry| notary_in(&entry).filter(|it| it.name() == name).cloned()).collect()
+        };
         let active = {
             let active = &self.tip.read().active;
             let holder = active.holders().find(|(key, own)| *own == name && key.node_id() == node);
             holder.and_then(|(key, _)| active.of(key).pop())
         };
         if let Some(id) = active {
-            return Ok(self.key(id)?.map(|key| key.node().clone()));
+            return Ok(Vec::from_iter(self.key(id)?.map(|key| key.node().clone())));
         }
         let term = name_term(name, node);
         let archived = {
             let tip = self.tip.read();
             if let Some(segment) = tip.segments().find(|segment| segment.keys.contains_key(&term)) {
-                let registered = segment.key_entries.iter().find_map(|(_, entry)| of_node(entry));
-                let mut all = segment.leaves.iter().filter_map(|leaf| Entry::from_leaf(leaf).ok());
-                return Ok(registered.or_else(|| all.find_map(|entry| of_node(&entry))));
+                return Ok(namesakes(&segment.leaves));
             }
             tip.archived()
         };
@@ -189,7 +194,7 @@ impl Ledger {
                 None => without = middle,
             }
         }
-        Ok(self.entries(without << self.height..with << self.height)?.iter().find_map(of_node))
+        Ok(namesakes(&self.leaves(without << self.height..with << self.height)?))
     }
 
     /// The notaries that have registered a key under `name`.

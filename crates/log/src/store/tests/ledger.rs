@@ -483,7 +483,7 @@ fn a_notarys_certificate_is_found_in_a_segment_of_any_age() {
         let name = expected[0].name().to_owned();
         expected.retain(|certificate| certificate != notaries[3].certificate());
         expected.sort_by_key(|certificate| certificate.node_id());
-        assert_eq!(ledger.notaries_called(&name).unwrap(), expected);
+        assert_eq!(super::notaries_called(&ledger, &name), expected);
     }
 }
 

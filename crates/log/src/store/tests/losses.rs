@@ -96,7 +96,7 @@ fn a_notary_that_only_a_recovered_attestation_names_is_listed_and_has_no_active_
             ledger.attested(notary.name(), SessionId::earliest(NOW), u64::MAX).unwrap().unwrap();
         assert_eq!(listed, [(2, entries[1].clone())]);
         assert_eq!(ledger.latest_attested().unwrap(), session);
-        assert_eq!(ledger.notaries_called(notary.name()).unwrap(), std::slice::from_ref(notary));
+        assert_eq!(super::notaries_called(ledger, notary.name()), std::slice::from_ref(notary));
         assert!(ledger.active_keys(notary.key()).is_empty());
         let other = Entry::Commitment { session, digest: [2; 32] };
         assert_eq!(ledger.apply(&other).unwrap(), Err(Refusal::Conflict));

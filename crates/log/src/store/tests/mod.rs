@@ -87,3 +87,10 @@ fn reopen(path: &Path, root: RootKey) -> io::Result<Folder> {
     await_closed(path);
     Folder::open(path, root, 0, true)
 }
+
+/// The certificate of each unrevoked notary called `name`.
+fn notaries_called(ledger: &super::ledger::Ledger, name: &str) -> Vec<blindnotary_trust::Certificate> {
+    let own =
+        |node| ledger.certificates_near(name, node).unwrap().into_iter().find(|it| it.node_id() == node);
+    ledger.unrevoked_called(name).unwrap().into_iter().filter_map(own).collect()
+}
