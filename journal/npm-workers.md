@@ -8,7 +8,13 @@ In npm all calls shared one thread, and a proof can hold it for longer than a no
 
 A proof inside `prove` is harder. Its result is a Rust value that can't cross between instances, and the client words a refusal by what it knows of the sessions. So both threads draft the proof from the capture. The worker does all of it, and returns the zero-knowledge part with the seed of the seal that this covers. The calling thread then plans the same claim, and takes that part if its context matches. A refusal arises on both, and a worker that fails only leaves the work to the calling thread.
 
-For a page of 1 MB, the calling thread used 0.25 s of processor time after the session, and the process 46 s. That is one run on an overloaded machine, and it includes compiling the module.
+Seconds of processor time after the session, one run each, on an overloaded machine:
+
+| Page | Calling thread | Whole process |
+|---|---|---|
+| 270 KB, without workers | 7.8 | 8.6 |
+| 270 KB | 0.11 | 8.8 |
+| 1 MB | 0.25 | 46 |
 
 ## Options
 
