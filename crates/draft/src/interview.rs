@@ -42,6 +42,8 @@ pub struct Answers {
     pub variants: BTreeMap<String, Answer>,
     /// The elements of an outline whose content goes unread, such as `nav`, `#menu` or `div.offers`.
     pub skip: BTreeSet<String>,
+    /// Whether the author is there to confirm every text of an outline, and not just those that only two customers share.
+    pub is_present: bool,
 }
 
 /// Something that only the author can know.
@@ -436,12 +438,17 @@ impl<'a> Interview<'a> {
         if !text.contains('|') && !text.ends_with('*') {
             return None;
         }
+        Some(self.new_field(name, json!({"type": "word", "take": Vec::from_iter(text.split('|'))})))
+    }
+
+    /// Adds a `field` that is called after the value `name`, and gives its mark.
+    pub fn new_field(&mut self, name: &str, field: Value) -> String {
         let stem = name.replace(|c: char| !c.is_ascii_alphanumeric(), "_");
         let stem = &stem[stem.len().saturating_sub(28)..];
         let mut names = [stem.to_owned()].into_iter().chain((2..).map(|number| format!("{stem}{number}")));
-        let field = names.find(|name| !self.fields.contains_key(name))?;
-        self.fields.insert(field.clone(), json!({"type": "word", "take": Vec::from_iter(text.split('|'))}));
-        Some(format!("{{{field}}}"))
+        let name = names.find(|name| !self.fields.contains_key(name)).expect("the numbers never end");
+        self.fields.insert(name.clone(), field);
+        format!("{{{name}}}")
     }
 
     /// Whether a page's `text` may enter the template, given how many customers' pages have it. Every text passes here.

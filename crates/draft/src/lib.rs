@@ -38,6 +38,7 @@ mod file;
 mod format;
 mod freedoms;
 mod head;
+mod ids;
 mod interview;
 mod json;
 mod lengths;

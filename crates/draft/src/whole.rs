@@ -2,6 +2,8 @@
 //!
 //! It narrows the template as far as the samples allow, and then asks about whatever could still contradict its claim.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use blindnotary_shape::{Declared, Page, Peek, Shape, Unmet};
 use blindnotary_template::Template;
 use serde_json::{Value, json};
@@ -51,6 +53,30 @@ impl Narrowing<'_> {
             self.file = file;
         }
         fits
+    }
+
+    /// Keeps digits out of each element that the `shape` skips, and asks about any skip that could still hold a debt.
+    fn hold_skips(&mut self, interview: &mut Interview, field: &Pointer, shape: &Shape) -> Result<()> {
+        let mut open = shape.skipped_values();
+        for (line, element) in shape.skips() {
+            let narrowed = element.replace("{skip}", "{skip but digits}");
+            let edit = |file: &mut Value| {
+                if let Some(Value::String(line)) = file.pointer_mut(&line) {
+                    *line = line.replace(&element, &narrowed);
+                }
+            };
+            open.extend((!self.attempt(edit)).then_some(element));
+        }
+        let rows = Beside::of_rows(format!("{}.skipped", field.name), field.text.clone(), Vec::new());
+        if open.is_empty() {
+            interview.settle(&rows.name);
+            return Ok(());
+        }
+        interview.doubt(
+            Beside { other_rows: open, ..rows },
+            &format!("the limit on {} reads nothing in these parts, which could hold a debt", field.name),
+            "skip only elements without digits, and free no empty list by its name",
+        )
     }
 
     /// Lets no slot of an outline have an amount below zero, unless a sample has one there. Each of the `slots` is a
@@ -112,10 +138,14 @@ impl Draft {
                 unread::review(interview, pointer, &figures)?;
                 self.hold_sign(interview, shape, name, &mut narrowing.file["fields"][name]);
                 self.hold_lists(interview, pointer, &mut narrowing)?;
+                self.hold_groups(interview, pointer, (shape, &mut narrowing.file))?;
+                narrowing.hold_skips(interview, pointer, shape)?;
+            } else if pointer.kind == Kind::Amount {
+                self.review_fetches(interview, pointer, &declared)?;
             }
         }
         if interviews.iter().all(|it| it.questions.is_empty()) && interviews[0].has_limit() {
-            narrowing.drop_signs(&self.amount_slots(file));
+            narrowing.drop_signs(&self.amount_slots(&narrowing.file));
         }
         *file = narrowing.file;
         Ok(interviews)
@@ -142,6 +172,83 @@ impl Draft {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Asks about funds that a lender would add up from several fetches, between which the borrower can move them.
+    fn review_fetches(
+        &self,
+        interview: &mut Interview,
+        field: &Pointer,
+        declared: &[Declared],
+    ) -> Result<()> {
+        let is_balance = |name: &String| {
+            let is_date = |it: &Declared| it.kind == "date" && it.tied.contains(name);
+            let has_floor = interview.is_summed(name) || interview.needs_row(name);
+            has_floor && !interview.is_capped(name) && !declared.iter().any(is_date)
+        };
+        let is_apart = |it: &Pointer| {
+            it.kind == Kind::Amount && self.placed[&it.name] < interview.request && is_balance(&it.name)
+        };
+        let has_pages = self.file["requests"][interview.request].get("pages").is_some();
+        let is_doubtful = is_balance(&field.name)
+            && (has_pages && interview.is_summed(&field.name) || self.pointers.iter().any(is_apart));
+        let rows = Beside::of_rows(format!("{}.moved", field.name), field.text.clone(), Vec::new());
+        interview.settle(&rows.name);
+        if !is_doubtful {
+            return Ok(());
+        }
+        interview.doubt(
+            rows,
+            &format!("{} rests on several fetches, so if it is a balance, money that is moved between two counts twice", field.name),
+            "use one page that has all the accounts, or point at the date of a payment",
+        )
+    }
+
+    /// Requires a taken row of an outer list of JSON whose word skips others, if every sample has one. Such rows are
+    /// sections, and a page that lacks its section of debts shows nothing.
+    fn hold_groups(
+        &self,
+        interview: &mut Interview,
+        field: &Pointer,
+        (shape, file): (&Shape, &mut Value),
+    ) -> Result<()> {
+        let request = &mut file["requests"][interview.request];
+        let [outer, _, ..] = &lists_around(request, &field.name)[..] else { return Ok(()) };
+        let is_title =
+            |it: &&Pointer| it.kind == Kind::Word && lists_around(request, &it.name) == [outer.clone()];
+        let Some(title) =
+            self.pointers.iter().find(is_title).filter(|_| request["lists"][outer].get("least").is_none())
+        else {
+            return Ok(());
+        };
+        let mut words: BTreeMap<usize, BTreeSet<String>> = BTreeMap::new();
+        for kept in self.pages.iter().filter(|it| it.request == interview.request) {
+            let offers =
+                shape.offers(kept.request, &kept.page()).into_iter().filter(|it| it.field == title.name);
+            words.entry(kept.customer).or_default().extend(offers.map(|it| it.found.spelling));
+        }
+        let all = BTreeSet::from_iter(words.values().flatten());
+        let usual = Vec::from_iter(
+            all.iter().filter(|&&word| words.values().all(|it| it.contains(word))).map(|it| it.to_string()),
+        );
+        let question = format!("{}.missing", field.name);
+        interview.settle(&question);
+        if words.values().all(|it| !it.is_empty()) && !interview.is_freed(&question) {
+            request["lists"][outer]["least"] = 1.into();
+            interview.notes.push(format!(
+                "A page is refused if {} skips all its rows. If that means that nothing is owed, add --free {}.",
+                title.name,
+                interview.full_name(&question)
+            ));
+        }
+        if usual.is_empty() || all.len() == 1 {
+            return Ok(());
+        }
+        interview.doubt(
+            Beside::of_rows(question, field.text.clone(), usual),
+            &format!("a page meets the limit on {} without a kind of row that every sample has", field.name),
+            "use a page that has each kind under a key of its own",
+        )
     }
 
     /// Bounds the limited `field` by zero too, if no sample has an amount beyond that. A deposit would cancel debts.
@@ -174,10 +281,7 @@ impl Draft {
                 file["requests"][index]["held"] = held.chain([json!(cursor)]).collect();
             });
         }
-        let own = pointer_to(&request["json"], &field.name).unwrap_or_default();
-        let lists = request["lists"].as_object().into_iter().flatten().map(|it| it.0);
-        let lists = Vec::from_iter(lists.filter(|it| own.starts_with(&format!("{it}/"))));
-        let [_, .., innermost] = lists[..] else { return Ok(()) };
+        let [_, .., innermost] = &lists_around(&request, &field.name)[..] else { return Ok(()) };
         let question = format!("{}.empty", field.name);
         interview.settle(&question);
         if interview.is_freed(&question) {
@@ -216,6 +320,13 @@ impl Draft {
         slots.reverse();
         slots
     }
+}
+
+/// The pointers to the lists of JSON around the field `name` in a `request`, the outermost first.
+fn lists_around(request: &Value, name: &str) -> Vec<String> {
+    let own = pointer_to(&request["json"], name).unwrap_or_default();
+    let lists = request["lists"].as_object().into_iter().flatten().map(|it| it.0);
+    lists.filter(|it| own.starts_with(&format!("{it}/"))).cloned().collect()
 }
 
 /// The JSON pointer to the field `name` in a `skeleton`.

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::{
     customer::{Customer, Entry, MEMOS, PAYEES, SINCE},
     layout::{Claim, Grouping, Label, Layout, Paging, Void},
-    pages::{cursor, root_pointer, section_of},
+    pages::{BELOW, NOTE, cursor, root_pointer, section_of},
     spelling::{Sign, write_day},
 };
 
@@ -186,9 +186,10 @@ impl<'a> Author<'a> {
                     false => return Err(format!("the author can't accept {name}: {text} {other_rows:?}")),
                 }
             }
-            // Each slot is for a figure or a customer's text, and each choice that tells a kind was asked about.
             Question::Difference { scope, variants } if scope == "freedom" => {
-                variants.iter().for_each(|it| self.say("harmless", it.name.clone()));
+                for Variant { name, text, .. } in variants {
+                    self.say(if self.is_too_free(text) { "uncounted" } else { "harmless" }, name.clone());
+                }
             }
             Question::Difference { scope, variants } => {
                 let is_personal = |it: &&Variant| {
@@ -210,7 +211,12 @@ impl<'a> Author<'a> {
                     });
                 for variant in variants.iter().filter(|it| it.is_open) {
                     let counts = !(variant.lacks_field || is_near && self.keeps_out(&variant.text, scope));
-                    self.say(if counts { "harmless" } else { "uncounted" }, variant.name.clone());
+                    let answer = match counts {
+                        _ if variant.text.contains(BELOW) && scope != "page" => "later",
+                        true => "harmless",
+                        false => "uncounted",
+                    };
+                    self.say(answer, variant.name.clone());
                 }
             }
             Question::Beside { name, values, held, .. } => {
@@ -242,6 +248,26 @@ impl<'a> Author<'a> {
         self.flags != before
     }
 
+    /// Whether the `text` of a freedom shows that a slot would take a share, a colour or the code of a kind.
+    fn is_too_free(&self, text: &str) -> bool {
+        let (slot, values) = text.split_once(", where the samples have ").unwrap_or_default();
+        let mut values = values.split('"').skip(1).step_by(2);
+        let is_kind =
+            |value: &str| self.kind_in(value).is_some_and(|kind| !slot.contains(self.layout.kinds[kind]));
+        slot.contains("Your share: {")
+            || slot.contains("rgb({")
+            || !slot.contains("{text") && self.layout.kind_form != "%" && values.any(is_kind)
+    }
+
+    /// The kind of row that a `text` spells.
+    fn kind_in(&self, text: &str) -> Option<usize> {
+        let Layout { kinds, kind_form, .. } = self.layout;
+        let ids = self.samples.iter().flat_map(|it| &it.entries).map(|it| &*it.id);
+        let text = ids.fold(text.to_owned(), |text, id| text.replace(id, "#"));
+        let spells = |kind: &&str| [kind_form.replace('%', kind), format!("{kind}#")].contains(&text);
+        kinds.iter().position(spells)
+    }
+
     /// Whether a `text` or some markup says that a row, or whatever else is its `scope`, isn't what the claim is about.
     fn keeps_out(&self, text: &str, scope: &str) -> bool {
         let layout = self.layout;
@@ -249,7 +275,15 @@ impl<'a> Author<'a> {
         let sections = layout.sections.iter().flat_map(|it| [it.0, it.1]);
         let mut words =
             Vec::from_iter(layout.kinds.into_iter().chain(sections).filter(|it| !meant.contains(it)));
-        words.extend(["JPY", "Closed", "Returned"]);
+        words.extend(["JPY", "Closed", "Returned", "Your share: 0.00%", NOTE, BELOW]);
+        if let Some(kind) = self.kind_in(text) {
+            return !layout.meant_kinds().contains(&kind);
+        }
+        if matches!(layout.money.sign, Sign::Beside(_))
+            && ["M20 12H4", "color: rgb(128, 0, 0)"].contains(&text)
+        {
+            return layout.claim != Claim::Debts;
+        }
         // A card in credit only errs against the borrower.
         match layout.money.sign {
             Sign::Cell([_, below]) | Sign::Class([_, below]) if layout.claim != Claim::Debts => {
@@ -307,7 +341,7 @@ impl<'a> Author<'a> {
             "end2" => Some(format!("fewer_than:{}", layout.sections.len() + 1)),
             "where" => first_with(&[&own.id]).or_else(|| first_with(&[&self.amount(own)])),
             "least" => Some("0".to_owned()),
-            "of" => first_with(&["heading"]),
+            "of" => first_with(&[if layout.void == Void::Noted { "note" } else { "heading" }]),
             "total" => Some(if layout.has_totals { "Total" } else { "none" }.to_owned()),
             _ if topic.starts_with("list") => first_with(&["rows of one kind"]),
             _ => None,
@@ -338,6 +372,8 @@ impl<'a> Author<'a> {
             }
             // A page has every section, however many that is.
             Some("later" | "fixed" | "cursor") => true,
+            Some("missing") => !layout.keeps_empty_sections,
+            Some("texts") => rows.iter().all(|row| self.samples.iter().all(|it| !row.contains(it.name))),
             Some("unread") => rows.iter().all(|row| {
                 let (figure, around) = row.split_once(" in: ").unwrap_or_default();
                 let entries = || self.samples.iter().flat_map(|it| &it.entries);

@@ -49,6 +49,8 @@ pub struct Customer {
     pub id: String,
     pub payee: &'static str,
     pub entries: Vec<Entry>,
+    /// Whether the page lacks its sections of debts, since the system behind them is down.
+    pub has_outage: bool,
 }
 
 impl Entry {
@@ -99,7 +101,7 @@ impl Customer {
     fn new(dice: &mut Dice, name: &'static str, mut entries: Vec<Entry>) -> Self {
         dice.shuffle(&mut entries);
         let id = format!("c-{}", dice.within(1_000_000_000..10_000_000_000));
-        Self { name, id, payee: dice.pick(&PAYEES), entries }
+        Self { name, id, payee: dice.pick(&PAYEES), entries, has_outage: false }
     }
 
     /// Customers who differ and have several accounts each, as the guide asks. The first has a plain row of the claim's

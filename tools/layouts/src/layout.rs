@@ -81,6 +81,10 @@ pub enum Void {
     Struck,
     /// The row lies in an element that is hidden.
     Folded,
+    /// A note follows the row.
+    Noted,
+    /// The row stands at the end of its list, below a heading.
+    Below,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -128,6 +132,8 @@ pub struct Layout {
     pub keeps_empty_sections: bool,
     /// The words for the four kinds of row.
     pub kinds: [&'static str; 4],
+    /// How markup spells a row's kind, with `%` for its word and `#` for the row's number.
+    pub kind_form: &'static str,
     pub columns: Vec<Column>,
     pub void: Void,
     pub money: Money,
@@ -194,6 +200,7 @@ impl Layout {
             is_reversed: dice.one_in(4),
             keeps_empty_sections: dice.one_in(2),
             kinds: kinds(dice, claim, for_people),
+            kind_form: "%",
             columns: Vec::new(),
             void: void(dice, claim, format, grouping),
             money,
@@ -206,8 +213,33 @@ impl Layout {
             has_aside: dice.one_in(3),
             idiom: dice.within(0..60) as usize,
         };
+        layout.add_subtleties(&mut Dice::new(dice.within(0..i64::MAX) as u64));
         layout.columns = layout.choose_columns(dice);
         layout
+    }
+
+    /// At some banks only a figure, a drawing or a note tells what a row is.
+    fn add_subtleties(&mut self, dice: &mut Dice) {
+        if !self.format.is_json() && dice.one_in(4) {
+            (self.kinds, self.kind_form) = dice.pick(&[
+                (["101", "205", "610", "720"], "%"),
+                (["01", "09", "50", "62"], "#-%"),
+                (["1", "2", "7", "8"], "type=%;acct=#"),
+                (["CK", "SV", "LN", "CC"], "%4M#D1"),
+            ]);
+        }
+        if self.format.is_html() && self.money.sign != Sign::Columns && dice.one_in(6) {
+            self.money.sign = Sign::Beside(dice.pick(&[
+                ["<svg><path d=\"M12 4v16m8-8H4\"/></svg>", "<svg><path d=\"M20 12H4\"/></svg>"],
+                ["<i style=\"color: rgb(0, 128, 0)\"></i>", "<i style=\"color: rgb(128, 0, 0)\"></i>"],
+            ]));
+        }
+        let may_be_void = self.claim != Claim::Debts && self.grouping != Grouping::Status;
+        if may_be_void && dice.one_in(4) {
+            let share = Void::Cell(["Your share: 100.00%", "Your share: 0.00%"]);
+            let is_flat = self.format.is_html() && self.grouping == Grouping::Flat;
+            self.void = if is_flat { dice.pick(&[share, Void::Noted, Void::Below]) } else { share };
+        }
     }
 
     fn choose_columns(&self, dice: &mut Dice) -> Vec<Column> {

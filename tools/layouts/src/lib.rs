@@ -21,7 +21,7 @@ use self::{
     customer::Customer,
     dice::Dice,
     insertion::Insertion,
-    layout::Layout,
+    layout::{Claim, Grouping, Layout},
     product::{Product, Verdict},
 };
 
@@ -48,6 +48,8 @@ pub struct Outcome {
     pub layout: String,
     /// Why no template was written.
     pub refused_draft: Option<String>,
+    /// How many answers the author gave.
+    pub answers: usize,
     /// How many borrowers got a verdict.
     pub judged: usize,
     /// How many borrowers the claim is true of.
@@ -87,12 +89,20 @@ pub fn run(program: &Path, seed: u64, folder: &Path, effort: Effort) -> Result<O
     while borrowers.iter().filter(|it| it.meets(layout)).count() < effort.honest {
         borrowers.push(Customer::borrower(dice, layout));
     }
+    // A bank that always has a section for debts shows nothing by a page without it.
+    if layout.claim == Claim::Debts && layout.keeps_empty_sections && layout.grouping == Grouping::Side {
+        let debtor = borrowers.iter().find(|it| !it.meets(layout));
+        borrowers.extend(debtor.cloned().map(|it| Customer { has_outage: true, ..it }));
+    }
     fs::create_dir_all(folder)?;
     let product = Product { program, folder, layout };
+    let mut author = author::Author::new(layout, &samples);
+    let pointed = author.flags.len();
     let mut outcome = Outcome {
         family: format!("{:?} in {:?}", layout.claim, layout.format),
         layout: format!("{layout:?}"),
-        refused_draft: product.draft(&samples)?,
+        refused_draft: product.draft(&mut author, &samples)?,
+        answers: author.flags.len().saturating_sub(pointed),
         honest: effort.honest,
         ..Outcome::default()
     };

@@ -46,13 +46,14 @@ fn main() -> Result<ExitCode> {
         families.entry("Total").or_default().push(outcome);
     }
     println!(
-        "| Claim | Banks | Refused drafts | Verdicts | Insertions | False | Honest borrowers | Proofs | Changed | Beyond officers | Late amendments | Banks with over 3 |"
+        "| Claim | Banks | Refused drafts | Answers | Verdicts | Insertions | False | Honest borrowers | Proofs | Changed | Beyond officers | Late amendments | Banks with over 3 |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|---|---|---|");
     for (family, outcomes) in families {
-        let columns: [fn(&Outcome) -> usize; 11] = [
+        let columns: [fn(&Outcome) -> usize; 12] = [
             |_| 1,
             |it| it.refused_draft.iter().count(),
+            |it| it.answers,
             |it| it.judged,
             |it| it.insertions,
             |it| it.false_verdicts.len(),

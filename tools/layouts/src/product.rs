@@ -67,8 +67,7 @@ impl Product<'_> {
     }
 
     /// Drafts until no question is open. If no template comes of it, this gives the reason.
-    pub fn draft(&self, samples: &[Customer]) -> Result<Option<String>> {
-        let mut author = Author::new(self.layout, samples);
+    pub fn draft(&self, author: &mut Author, samples: &[Customer]) -> Result<Option<String>> {
         fs::write(self.folder.join("request.json"), author.request().to_string())?;
         let files = ["request.json", "-o", TEMPLATE].map(str::to_owned);
         let mut samples = samples.to_vec();

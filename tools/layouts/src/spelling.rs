@@ -33,6 +33,8 @@ pub enum Sign {
     Class([&'static str; 2]),
     /// The amount is red.
     Red,
+    /// The first markup stands before the amount, or the second: a drawing, or a dot in some colour.
+    Beside([&'static str; 2]),
     /// Credits and debits have a column each.
     Columns,
 }

@@ -82,11 +82,12 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
     };
     let [holder, funds] = ["--name=holder=Carla Núñez", "--amount=funds=$5,000.00"];
     let kinds = "--uncounted=checking-eur-1675,checking-usd-b844";
+    let rows = "--set=funds.list4=2";
     let flags = [
-        ("--hole=session", &[holder, "--personal=Ferry Pass"][..]),
+        ("--hole=session", &[holder, "--personal=Ferry Pass", "--free=texts"][..]),
         ("--hole=segment3 --constant=view", &[funds, "--set=funds.at_least=500", "--hold=accounts.type"]),
         ("--hole=customer --constant=query --omit=headers", &[holder]),
-        ("--hole=session", &[holder, funds, "--set=funds.at_least=500", "--set=funds.list4=2", kinds]),
+        ("--hole=session", &[holder, funds, "--set=funds.at_least=500", rows, kinds, "--free=texts"]),
     ];
     let author = harbor::Login::of("carla");
     let customers = [&author, &harbor::Login::of("bob"), &stage.login].map(curls);
@@ -201,7 +202,7 @@ fn a_draft_follows_a_cursor_and_leaves_a_bound_to_the_lender() {
     let [own, other] =
         [&stage.login, &harbor::Login::of("bob")].map(|it| format!("--var=token={}", it.token));
     let allow = "--allow harbor.test --allow reads";
-    let fields = "--id tx=t0009 --id next=row+/20 --word kind=SALARY --amount pay=2500.00 --set pay.sum_at_least={{least}} --free rows.positions";
+    let fields = "--id tx=t0009 --id next=row+/20 --word kind=SALARY --amount pay=2500.00 --set pay.sum_at_least={{least}} --free rows.positions,pay.moved";
     let link = format!("--id owner={} --link owner --set owner.pattern=c-[0-9]+", stage.login.customer);
     stage
         .author(

@@ -315,7 +315,8 @@ fn a_draft_trusts_a_length_only_if_its_author_says_that_it_counts_bytes() {
         desk.write("ann", &response(anns));
         desk.write("bob", &response("70.00,car\r\n80.00,boat\r\n"));
         let debt = "--amount debt=60.00 --set debt.sum_at_most=1000 --set debt.end=fewer_than:50 --set debt.list0=2 --set debt.least=0";
-        let debt = format!("{debt} --personal {}", &anns[6..10 + usize::from(anns.contains('é'))]);
+        let debt =
+            format!("{debt} --free texts --personal {}", &anns[6..10 + usize::from(anns.contains('é'))]);
         desk.run(&format!("draft request.json -o t.json {debt} {more} --response ann --next --response bob"))
     };
     let accented = response("20.00,crêpes\r\n");
@@ -386,7 +387,7 @@ fn an_amendment_is_checked_against_a_page() {
 }
 
 const DRAFT_OF_TWO_PAGES: &str = "draft request.json -o t.json --id owner=10203 --link owner --set owner.pattern=[0-9]{5} --id tx=t1 \
-    --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest,rows.positions \
+    --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest,rows.positions,pay.moved \
     --response ann1.json --response ann2.json --next --response bob1.json --response bob2.json";
 
 /// A desk with `t.json` for a total over two pages. `member` is in each row of the samples' second pages.
@@ -468,7 +469,7 @@ fn a_script_answers_about_an_outline_by_the_names_in_its_questions() {
     desk.write("bob.csv", "Name,Kind,Sum\nBob,Savings,70.00\n");
     let draft = |answers: &str| {
         desk.run(&format!(
-            "{DRAFT} -o t.json --set holder.where=2 {answers} {}",
+            "{DRAFT} -o t.json --set holder.where=2 --free texts {answers} {}",
             CUSTOMERS.replace("json", "csv")
         ))
     };
@@ -507,7 +508,7 @@ fn an_outline_is_drafted_from_later_pages_too() {
     }
     let draft = |answers: &str| {
         let line = DRAFT_OF_TWO_PAGES.replace("1.json", "1.html").replace("2.json", "2.html");
-        let line = line.replace("rows.positions", "pay.positions");
+        let line = line.replace("rows.positions", "pay.positions,texts");
         desk.run(&line.replacen("--response", &format!("--set pay.list2=2 {answers} --response"), 1))
     };
     let asked = draft("").json(2);

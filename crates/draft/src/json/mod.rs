@@ -16,6 +16,7 @@ use self::{
 use crate::{
     Beside, Error, Kind, Pointer, Result,
     draft::Body,
+    ids,
     interview::{Decision, Interview, shortened},
     lists::take_of,
     pointer::locate,
@@ -131,7 +132,11 @@ impl<'n> Place<'n> {
             name: dotted(&self.name, name),
             pointer: pointer(&self.pointer, key),
             path: self.path.iter().copied().chain(position).collect(),
-            namesakes: if name.is_empty() { self.namesakes + usize::from(key == ANY) } else { 0 },
+            namesakes: if name.is_empty() {
+                self.namesakes + usize::from(key.starts_with('{') && key != "{json}")
+            } else {
+                0
+            },
             nodes,
         }
     }
@@ -208,7 +213,8 @@ impl Drafter<'_, '_> {
             }
             (Node::List(_), _) => self.items(place, marks, only.is_some()),
             (Node::Object(_), Some(position)) if self.has_rows(place, position)? => {
-                Ok(json!({ANY: self.rows(place, ANY, position, marks)?}))
+                let key = self.key_of_rows(place, position);
+                Ok(json!({&key: self.rows(place, &key, position, marks)?}))
             }
             (Node::Object(_), _) => self.object(place, marks),
         }
@@ -237,6 +243,19 @@ impl Drafter<'_, '_> {
         let values = [key.clone()].into_iter().chain(others).take(place.nodes.len()).map(Some).collect();
         let beside = Beside { name, values, other_rows: Vec::new(), held: None };
         Ok(!self.interview.holds(beside)?)
+    }
+
+    /// What stands for the keys of an object's rows. Letters that all of them share may tell a kind of account, and stay.
+    fn key_of_rows(&mut self, place: &Place, position: usize) -> String {
+        let keys = Vec::from_iter(place.nodes.iter().flatten().flat_map(|it| it.members()).map(|it| &it.0));
+        let own = &place.own().members()[position].0;
+        let has_word =
+            |pattern: &String| pattern.as_bytes().windows(2).any(|it| it.iter().all(u8::is_ascii_alphabetic));
+        let Some(pattern) = ids::pattern(own, &keys).filter(|it| has_word(&it.replace(ids::LETTERS, "")))
+        else {
+            return ANY.to_owned();
+        };
+        self.interview.new_field(&keys_name(place), json!({"type": "id", "pattern": pattern}))
     }
 
     /// Whether a list's items are rows. The author is asked unless the one at `position` has several keys, or has one and
@@ -295,7 +314,7 @@ impl Drafter<'_, '_> {
     }
 
     /// Whether a total over one of the `fields` of the list at `place` adds the rows of a list around that. The author is
-    /// asked if such a row has an id, since an account's balances of two days are the same money.
+    /// asked unless only the inner rows have an id, since an account's balances of two days are the same money.
     fn is_added_outside(&mut self, place: &Place, fields: &[String]) -> Result<bool> {
         let Some(sum) = fields.iter().find(|it| self.interview.is_summed(it)) else { return Ok(false) };
         let row = self.rows.last();
@@ -303,14 +322,17 @@ impl Drafter<'_, '_> {
             let is_in_row = row.is_some_and(|row| path.starts_with(row)) && !path.starts_with(&place.path);
             field.kind == Kind::Id && is_in_row && !self.interview.repeated.contains(&field.name)
         };
-        let Some((id, _)) = self.meant.fields.iter().find(is_outer_id) else { return Ok(false) };
+        let has_own_id = fields.iter().any(|it| self.interview.fields[it]["type"] == "id");
+        if row.is_none() || has_own_id && !self.meant.fields.iter().any(|it| is_outer_id(&it)) {
+            return Ok(false);
+        }
         let text = format!(
-            "{sum} stands in the list {}, inside a row with {}. What does its total add up?",
-            place.name, id.name
+            "{sum} stands in the list {}, inside the rows of another. What does its total add up?",
+            place.name
         );
         let options = vec![
-            format!("one amount for each {}, as with the balances of accounts", id.name),
-            format!("several amounts of one {}, as with the payments into an account", id.name),
+            "one amount of each outer row, as with the balances of accounts".to_owned(),
+            "several amounts of one outer row, as with the payments into an account".to_owned(),
         ];
         Ok(self.interview.choose(format!("{sum}.adds"), text, options)? != Some(1))
     }

@@ -32,7 +32,7 @@ pub struct Sections<'n> {
     pub bodies: Group<'n>,
     /// The one that the author points into is first.
     pub whole: Vec<Run<'n>>,
-    /// The headings that follow a row, and could as well be notes on that.
+    /// The elements between rows that could be either a heading, or a note on the row above.
     pub doubtful: Vec<Run<'n>>,
 }
 
@@ -156,6 +156,19 @@ impl Aligner<'_, '_, '_> {
                 let later = sections.iter().filter(|it| opener != Some(row) && !is_first(&it.0));
                 let mut doubtful = Vec::from_iter(later.map(|&(whole, len)| whole.part(0..len)));
                 doubtful.retain(|it| !rows::is_heading(it.nodes, opener.is_some()));
+                // What ends a section could as well head those that follow.
+                for pair in sections.windows(2).filter(|_| opener.is_some_and(|it| it != row)) {
+                    let [(whole, len), (next, _)] = [pair[0], pair[1]];
+                    let last = whole.part(whole.nodes.len() - 1..whole.nodes.len());
+                    let (list, classes) = own
+                        .iter()
+                        .zip(&classes)
+                        .find(|it| it.0.has((last.page, last.at)))
+                        .expect("it is of a list");
+                    let is_row =
+                        list.nodes.iter().zip(*classes).any(|it| it.0.span.start == last.at && *it.1 == row);
+                    doubtful.extend((whole.nodes.len() > len && !is_row && !is_first(&next)).then_some(last));
+                }
                 sections.sort_by_key(|(whole, _)| !self.is_marked(*whole));
                 let whole = Vec::from_iter(sections.iter().map(|it| it.0));
                 let bodies = sections.iter().map(|&(whole, len)| whole.part(len..whole.nodes.len()));

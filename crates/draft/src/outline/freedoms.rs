@@ -145,7 +145,7 @@ impl Outlined {
                     Leeway::Figure => is_personal,
                     _ => (is_personal || is_secret) && holes.count() == 0,
                 };
-                if is_granted || is_fields || *is_uncounted && *leeway != Leeway::Text {
+                if is_granted || is_fields {
                     return None;
                 }
                 let values =

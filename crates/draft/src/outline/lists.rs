@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::json;
 
 use super::{
+    Mark,
     align::{Group, Sections},
     difference::Scope,
     forms::{self, Forms, Standing},
@@ -12,7 +13,7 @@ use super::{
     ties::Site,
     write::{Place, Writer, starts, step},
 };
-use crate::{Kind, Result, check::unread};
+use crate::{Beside, Kind, Result, check::unread};
 
 impl Writer<'_, '_, '_> {
     /// A list without fields. A kind of row that some customer lacks is asked about.
@@ -230,6 +231,17 @@ impl Writer<'_, '_, '_> {
                     choices.map(|it| (it.0.to_owned(), it.1.to_owned())).into(),
                 );
             }
+            let is_outer_id = |it: &&Mark| {
+                it.is_of_row && it.pointer.kind == Kind::Id && !fields.contains(&&*it.pointer.name)
+            };
+            if let Some(id) = self.marks.iter().find(is_outer_id).filter(|_| self.interview.is_summed(first))
+            {
+                self.interview.doubt(
+                    Beside::of_rows(format!("{first}.adds"), own[0].text.clone(), Vec::new()),
+                    &format!("{first} adds several amounts of one {}, and an account's balances of two days are the same money", id.pointer.name),
+                    "use a page that has one amount for each account",
+                )?;
+            }
             self.lists.insert(first.to_owned(), list);
             self.rows.extend(runs.iter().map(|it| ((it.page, it.at), it.read())));
             marker = format!("rows {first}");
@@ -239,23 +251,22 @@ impl Writer<'_, '_, '_> {
 
     pub fn sections<'n>(&mut self, sections: &Sections<'n>, place: &Place<'_, 'n>) -> Result<Forms> {
         let Sections { headings, bare, bodies, whole, doubtful } = sections;
-        let inner = self.inside(Scope::Section, whole, place);
-        let above = Place { doubtful, ..inner.clone() };
+        let inner = Place { doubtful, ..self.inside(Scope::Section, whole, place) };
         let mut groups = vec![headings.runs.clone()];
         groups.extend((!bare.is_empty()).then(|| bare.to_vec()));
         let is_bare_first = bare.first().is_some_and(|it| (it.page, it.at) == (whole[0].page, whole[0].at));
         groups.rotate_left(usize::from(is_bare_first));
         let start = if self.marks_in(headings.runs[0]).next().is_some() { "row" } else { "heading" };
-        let (variant, own) = self.branch(&headings.runs, start, &above)?;
+        let (variant, own) = self.branch(&headings.runs, start, &inner)?;
         let mut variants = vec![variant];
         variants.extend(bare.first().map(|_| self.variant(bare, ("", String::new()), &inner)));
         variants.rotate_left(usize::from(is_bare_first));
-        let mut counts = self.decide(&groups, variants, &vec![Forms::default(); groups.len()], &above)?;
+        let mut counts = self.decide(&groups, variants, &vec![Forms::default(); groups.len()], &inner)?;
         counts.rotate_left(usize::from(is_bare_first));
 
         let later = self.list(whole, place, |writer| {
             let heading =
-                writer.sequence(&headings.parts, &if bare.is_empty() { &above } else { &own }.step(start))?;
+                writer.sequence(&headings.parts, &if bare.is_empty() { &inner } else { &own }.step(start))?;
             let heading = Forms::choice(&[(heading, counts[0])], |it| it.concat());
             Ok(Forms::joined(&[heading, writer.sequence(&bodies.parts, &inner)?], forms::in_turn))
         })?;

@@ -129,6 +129,33 @@ impl Outlined {
         )
     }
 
+    /// Asks about outer rows in which only some amounts count, as with a loan's booked and expected balances.
+    fn review_groups(&self, interview: &mut Interview, freedoms: &[Freedom], field: &Pointer) -> Result<()> {
+        let values = Vec::from_iter(rulings::taken(freedoms, |name| name == field.name));
+        let groups =
+            freedoms.iter().filter(|it| it.leeway == Leeway::Rows { counts: true }).flat_map(|it| &it.uses);
+        let is_mixed = |group: &&Use| {
+            let is_in = |(page, offset): (usize, usize)| page == group.page && group.span.contains(&offset);
+            let has_barred = self.rulings.iter().any(|it| {
+                it.bars() && is_in(it.at) && self.rows.keys().any(|&row| is_in(row) && it.starts_at(row))
+            });
+            has_barred && values.iter().any(|it| is_in((it.page, it.holes.start)))
+        };
+        let Some(group) = groups.into_iter().find(is_mixed) else { return Ok(()) };
+        interview.doubt(
+            Beside::of_rows(
+                format!("{}.empty", field.name),
+                field.text.clone(),
+                vec![self.row_at(group.page, group.span.start)],
+            ),
+            &format!(
+                "a group whose rows are all uncounted gives no {}, and counts as nothing owed",
+                field.name
+            ),
+            "use a page that has one amount for each debt",
+        )
+    }
+
     fn review_totals(&self, interview: &mut Interview, samples: &Samples, field: &Pointer) -> Result<()> {
         let of_customer = |customer: usize| {
             let rows = self.rows.iter().filter(|it| self.customers[it.0.0] == customer);
@@ -172,6 +199,7 @@ impl Meant for Outlined {
             let words = interview.answers.set.get(&format!("{}.total", field.name));
             if interview.is_capped(&field.name) {
                 self.review_sections(interview, &freedoms, field)?;
+                self.review_groups(interview, &freedoms, field)?;
             } else if let Some(words) = words.filter(|it| *it != "none") {
                 rulings::check_total(samples.shape, (&freedoms, &pages), &field.name, words)?;
             }

@@ -7,7 +7,6 @@ mod difference;
 mod figures;
 mod forms;
 mod freedoms;
-mod ids;
 mod lists;
 mod meant;
 mod rows;

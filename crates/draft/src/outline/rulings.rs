@@ -48,6 +48,11 @@ impl Ruling {
         self.answer != Answer::Personal
     }
 
+    /// Whether the row that it bars starts at this offset of that page.
+    pub fn starts_at(&self, at: (usize, usize)) -> bool {
+        (self.at.0, self.reach.start) == at
+    }
+
     pub fn ends_rows(&self) -> bool {
         self.answer == Answer::Later
     }

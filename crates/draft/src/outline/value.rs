@@ -11,7 +11,6 @@ use super::{
     figures::{self, Figures},
     forms::{self, Forms, Standing},
     freedoms::Refused,
-    ids,
     rulings::Ruling,
     run::Run,
     token::{Form, Token, characters, is_long_code, token, tokens},
@@ -19,7 +18,7 @@ use super::{
     write::{Place, Writer},
 };
 use crate::{
-    Error, Kind, Pointer, Result,
+    Error, Kind, Pointer, Result, ids,
     interview::shortened,
     pointer::find,
     spelling::{self, Written},

@@ -57,7 +57,7 @@ pub struct Place<'r, 'n> {
     pub scope: Scope,
     /// The rows of the innermost list around it.
     pub rows: &'r [Run<'n>],
-    /// If it is in a heading, the headings that could as well be notes on the row above.
+    /// In sections, the elements that could be either a heading, or a note on the row above.
     pub doubtful: &'r [Run<'n>],
     /// Whether it is in the smallest element that has both a field of an account and another text.
     pub is_near: bool,
@@ -364,7 +364,10 @@ impl Writer<'_, '_, '_> {
     ) -> Result<()> {
         let heading = |&at: &(usize, usize)| place.doubtful.iter().find(|it| it.has(at));
         let is_barred = |row: &Run| self.barred[0].iter().any(|it| it.contains(&(row.page, row.at)));
-        let matters = answer == Some(Answer::Uncounted) || place.rows.iter().any(is_barred);
+        let starts_section = |run: &Run| place.rows.iter().any(|it| (it.page, it.at) == (run.page, run.at));
+        let resumes =
+            place.rows.iter().any(is_barred) && places.iter().filter_map(heading).all(starts_section);
+        let matters = answer == Some(Answer::Uncounted) || resumes;
         let Some(headings) = places.iter().map(heading).collect::<Option<Vec<_>>>().filter(|_| matters)
         else {
             return Ok(());
@@ -375,11 +378,16 @@ impl Writer<'_, '_, '_> {
         let text =
             format!("{:?} stands between rows. Which does it speak of?", shortened(&headings[0].read()));
         let options = ["the rows below it, as a heading does", "the row above it, as a note does"];
-        if self.interview.choose(format!("{}.of", variant.name), text, options.map(str::to_owned).into())?
-            == Some(1)
-        {
-            let nodes = headings.iter().filter_map(|it| Some((it.page, it.nodes.first()?.span.start)));
-            self.told.extend(nodes.map(|at| (at, Told::Note)));
+        let chosen =
+            self.interview.choose(format!("{}.of", variant.name), text, options.map(str::to_owned).into())?;
+        for run in headings.into_iter().filter(|it| !it.nodes.is_empty()) {
+            let told = match (chosen, starts_section(run)) {
+                (Some(1), true) => Some(Told::Note),
+                // It stands above the headings that follow.
+                (Some(0), false) => Some(Told::Ends),
+                _ => None,
+            };
+            self.told.extend(told.map(|it| ((run.page, run.at), it)));
         }
         Ok(())
     }

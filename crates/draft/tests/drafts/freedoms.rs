@@ -239,3 +239,13 @@ fn a_value_that_a_question_has_cut_off_is_asked_about_and_can_be_held() {
     drafted("free people.item.about; hold people.item.role")
         .judge(&[&of("Cy", "owner")], &[&of("Cy", "agent")]);
 }
+
+#[test]
+fn free_keys_keep_the_letters_that_all_samples_share() {
+    let of = |name: &str, key: &str| {
+        format!(r#"{{"name":"{name}","byId":{{"{key}":{{"no":1,"sum":"6000.50"}}}}}}"#)
+    };
+    let said = "name holder=Ann; amount funds=6000.50; set funds.at_least=5000; free rest";
+    draft(JSON, &[&of("Ann", "SAV-1234"), &of("Bob", "SAV-77")], said)
+        .judge(&[&of("Cy", "SAV-5")], &[&of("Cy", "LOAN-5512")]);
+}

@@ -11,8 +11,9 @@ fn a_borrower_whose_only_group_is_skipped_has_no_debts() {
     let page =
         |name: &str, groups: &[String]| format!(r#"{{"name":"{name}","groups":[{}]}}"#, groups.join(","));
     let of = |name: &str, owed: &str| page(name, &[group("saved", "7.00"), group("owed", owed)]);
-    let said =
-        format!("{DEBT}; word kind=owed; set kind.skip=saved; set debt.end2=fewer_than:9; free debt.unread");
+    let said = format!(
+        "{DEBT}; word kind=owed; set kind.skip=saved; set debt.end2=fewer_than:9; free debt.unread; free debt.missing"
+    );
     draft(JSON, &[&of("Ann", "300.50"), &of("Bob", "1.25")], &said)
         .judge(&[&page("Cy", &[group("saved", "9000.00")])], &[&page("Cy", &[]), &of("Cy", "9000.00")]);
 }

@@ -49,7 +49,7 @@ fn head(content_type: &str) -> Vec<u8> {
 
 /// Drafts from `bodies`. `said` has the author's flags without their dashes, with `; ` between them.
 /// A variant of an outline is called by a part of its text, and a freedom by `freedom` and a part of its. Any other
-/// freedom is harmless, unless the author says [`ASKED`].
+/// freedom is harmless, unless the author says [`ASKED`]. An outline's texts are confirmed, unless they say `confirms`.
 fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
     let bodies = Vec::from_iter(bodies.iter().map(|it| it.as_bytes()));
     draft_file(ONE_REQUEST, content_type, &[&bodies], said)
@@ -73,6 +73,7 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
             "of" => of = Some(if name == "above" { "2" } else { "1" }),
             "typed" => _ = answers.variants.insert(name, Answer::Personal),
             "silent" => variants.push((rest, None)),
+            "confirms" => answers.is_present = name == "all",
             "hold" => _ = answers.hold.insert(name, text),
             "free" => _ = answers.free.insert(name),
             "keep" => _ = answers.keep.insert(name),
@@ -88,6 +89,7 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
             }
         }
     }
+    let confirms = !said.contains("confirms ");
     let mut draft = Draft::new(file, pointers, link.as_deref(), NOW_MS).unwrap();
     for (request, bodies) in bodies.iter().enumerate() {
         let samples = Vec::from_iter(bodies.iter().zip(heads.iter().cycle()).map(|(body, head)| {
@@ -99,6 +101,9 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
             match draft.shape(request, &samples, &answers) {
                 Ok(Step::Done(_)) => break,
                 Ok(Step::Asks(questions)) if answer(&questions, (&variants, of), &mut answers) => {}
+                Ok(Step::Asks(questions)) if confirms && questions.iter().any(is_about_texts) => {
+                    answers.free.insert("texts".to_owned());
+                }
                 Ok(Step::Asks(questions)) => return Outcome::Asks(questions),
                 Err(error) => return Outcome::Fails(error.to_string()),
             }
@@ -110,6 +115,10 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
         Err(error) => return Outcome::Fails(error.to_string()),
     }
     draft.finish(&answers).map_or_else(|error| Outcome::Fails(error.to_string()), Outcome::Wrote)
+}
+
+fn is_about_texts(question: &Question) -> bool {
+    matches!(question, Question::Doubt { rows, .. } if rows.name == "texts")
 }
 
 /// Answers about each variant that has one of these `texts`, and says whether any is new. None has a planted text.

@@ -526,7 +526,7 @@ fn a_secret_is_in_no_question_and_no_template_and_later_pages_are_samples_too() 
     });
     let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
     let start = || Draft::new(crate::ONE_REQUEST, vec![holder.clone()], None, crate::NOW_MS).unwrap();
-    let (mut draft, answers) = (start(), Answers::default());
+    let (mut draft, answers) = (start(), Answers { free: ["texts".to_owned()].into(), ..Answers::default() });
     assert!(matches!(draft.shape(0, &samples, &answers), Ok(Step::Done(_))));
     assert!(draft.finish(&answers).unwrap().contains("Session {text}"));
     samples[1].later.push(later.as_bytes());

@@ -50,7 +50,8 @@ fn a_limit_takes_every_row_of_an_outer_list_but_those_that_a_word_leaves_out() {
     };
     assert_eq!(drafted("free rest").asked(), ["kind.skip", "debt.end2"]);
     let said = "free rest; set kind.skip=savings; set debt.end2=fewer_than:9; free debt.unread";
-    drafted(said).judge(&[&page(&[])], &["[]"]);
+    drafted(said).judge(&[], &[&page(&[])]);
+    drafted(&format!("{said}; free debt.missing")).judge(&[&page(&[])], &["[]"]);
     drafted(&format!("{said}; set debt.least2=0")).judge(&["[]"], &[]);
     drafted("free rest; set kind.skip=savings; set debt.end2=fewer_than:9; free debt.unread")
         .judge(&[&page(&["1.00", "999.00"])], &[&page(&["1.00", "9000.00"])]);

@@ -159,3 +159,49 @@ fn a_word_may_have_an_input_with_or_without_its_value() {
     file["values"] = json!({"employer": "ACME"});
     outcome(&file.to_string()).judge(&[&of("Cy", "ACME PAYROLL 7")], &[&of("Cy", "OTHER PAYROLL 7")]);
 }
+
+/// The pages of this many colleagues.
+fn colleagues(count: usize) -> Vec<String> {
+    let of = |sum: &&str| page(&format!("<p>Payroll account at Acme</p><p>{sum}</p>"));
+    ["$6,000.50", "$1.00", "$2.00"][..count].iter().map(of).collect()
+}
+
+#[test]
+fn the_author_confirms_the_texts_that_samples_share() {
+    drafted(&colleagues(2), &format!("{FUNDS}; confirms some")).doubts("texts", "Acme");
+    drafted(&colleagues(3), &format!("{FUNDS}; confirms all")).doubts("texts", "Acme");
+    let outcome = drafted(&colleagues(2), &format!("{FUNDS}; typed Acme"));
+    assert!(outcome.text().contains("Payroll account at {text}"), "{}", outcome.text());
+}
+
+#[test]
+#[should_panic(expected = "Acme")]
+fn known_issue_a_script_publishes_what_three_samples_share_unconfirmed() {
+    drafted(&colleagues(3), &format!("{FUNDS}; confirms some")).doubts("texts", "");
+}
+
+#[test]
+#[should_panic(expected = "All accounts")]
+fn known_issue_a_total_in_words_that_the_author_did_not_name_passes_for_an_account() {
+    let samples = [table("Main|$6,000.50;Kids|$40.00"), table("Home|$812.25;Trip|$3.10;Spare|$95.00")];
+    drafted(&samples, &format!("{FUNDS}; personal Main; set funds.total=Total|Sum"))
+        .judge(&[], &[&table("A|$4,500.00;B|$4,500.00;All accounts|$9,000.00")]);
+}
+
+#[test]
+fn an_uncounted_heading_above_other_headings_bars_the_rows_under_them() {
+    let line = |line: &str| match line.split_once('|') {
+        Some((number, sum)) => format!("<div class=card><i>{number}</i><b>{sum}</b></div>"),
+        None if line == "Managed" => format!("<h2>{line}</h2>"),
+        None => format!("<h3>{line}</h3>"),
+    };
+    let of = |lines: &str| page(&format!("<main>{}</main>", String::from_iter(lines.split(';').map(line))));
+    let samples = [
+        of("Checking;1101|$6,000.50;1202|$4.00;Savings;1303|$9.00"),
+        of("Checking;2101|$8.00;Managed;Savings;2303|$700.00"),
+    ];
+    drafted(&samples, &format!("{FUNDS}; uncounted Managed; harmless ; of below")).judge(
+        &[&of("Checking;1|$9,000.00;Managed;Savings;2|$1.00")],
+        &[&of("Checking;1|$1.00;Managed;Savings;2|$9,000.00")],
+    );
+}

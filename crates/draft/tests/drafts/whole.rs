@@ -205,3 +205,57 @@ fn a_total_over_accounts_takes_one_amount_of_each() {
     of_json(samples, &format!("{said}; set funds.adds=1"))
         .judge(&[&of("Cy", &["c1", "c2"]).to_string()], &[&of("Cy", &["c1"]).to_string()]);
 }
+
+#[test]
+fn a_limit_needs_the_group_of_debts_that_every_sample_has() {
+    let group = |kind: &&str| json!({"kind": kind, "items": [{"no": "a", "sum": if *kind == "loans" { "300.50" } else { "7.00" }}]});
+    let of =
+        |name: &str, kinds: &[&str]| json!({"name": name, "groups": Vec::from_iter(kinds.iter().map(group))});
+    let said =
+        format!("{OWED}; word kind=loans; set kind.skip=saved; set debt.end2=fewer_than:9; free debt.unread");
+    let samples = |kinds: &[&str]| ["Ann", "Bob"].map(|name| of(name, kinds));
+    of_json(samples(&["saved", "loans"]), &said)
+        .proves(&of("Cy", &["loans"]).to_string(), &[&of("Cy", &["saved"]).to_string()]);
+    of_json(samples(&["loans", "cards"]), &format!("{said}; set kind.take=loans|cards"))
+        .doubts("debt.missing", "cards");
+}
+
+#[test]
+fn a_group_of_an_outline_in_which_only_some_amounts_count_is_doubted() {
+    let loan = |sum: &&str| {
+        format!("<div><h3>Loan</h3><table>{}</table></div>", rows(&format!("Booked|{sum};Expected|$1.00")))
+    };
+    let of = |sums: &[&str]| page(&format!("<main>{}</main>", String::from_iter(sums.iter().map(loan))));
+    let samples = [
+        of(&["$300.50", "$2.00"]),
+        of(&["$3.00"]).replace("</table>", &format!("{}</table>", rows("Expected|$4.00"))),
+    ];
+    drafted(&samples, &format!("{DEBT}; set debt.list3=2; set debt.list5=2; uncounted Expected"))
+        .doubts("debt.empty", "Booked");
+}
+
+#[test]
+fn under_a_limit_a_skip_has_no_digit_or_is_doubted() {
+    let of = |menu: &str, cells: &str| {
+        page(&format!("<nav><a href='/7'>{menu}</a></nav><table>{}</table>", rows(cells)))
+    };
+    let said = format!("{DEBT}; skip nav");
+    let samples = |menu: &str| [of(menu, "Loan|$300.50;Loan|$1.00"), of("Help", "Loan|$2.00")];
+    drafted(&samples("Home"), &said)
+        .judge(&[&of("Cards", "Loan|$1.00")], &[&of("Mortgage $90,000.00", "Loan|$1.00")]);
+    drafted(&samples("3 messages"), &said).doubts("debt.skipped", "<nav>");
+
+    let of = |name: &str| json!({"name": name, "loans": [{"no": "a", "sum": "300.50"}], "cards": []});
+    of_json([of("Ann"), of("Bob")], &format!("{OWED}; free cards")).doubts("debt.skipped", "cards");
+}
+
+#[test]
+fn balances_that_are_added_up_over_several_fetches_are_doubted() {
+    let of = |id: &str| json!({"id": id, "rows": [{"no": "a7", "on": "2027-01-08", "sum": "300.50"}]});
+    let drafted = |said: &str| {
+        let said = format!("id row=a7; amount funds=300.50; set funds.sum_at_least=5000; {said}");
+        paged(3.into(), [vec![of("10203")], vec![of("40506")]], &said)
+    };
+    drafted("").doubts("funds.moved", "");
+    drafted("date day=2027-01-08; set day.from=2027-01-01").text();
+}

@@ -133,7 +133,9 @@ fn a_hidden_total_over_pages_is_asked_about_ids_that_may_be_positions() {
             pointers.map(|(name, kind, text)| Pointer { name: name.into(), kind, text: text.into() });
         let request = json!({"url": "https://bank.example/pay?page={{page}}", "pages": 3, "headers": {"Cookie": "sid={{sid}}"}});
         let file = json!({"version": 4, "link_by_login": true, "requests": [request]}).to_string();
-        let said = answers("set income.sum_at_least=500; set income.list2=2; set no.list2=2; free rest");
+        let said = answers(
+            "set income.sum_at_least=500; set income.list2=2; set no.list2=2; free rest; free income.moved",
+        );
         finish(Draft::new(&file, pointers.into(), None, NOW_MS).unwrap(), &samples, &said)
     };
     assert_refused(drafted([["row-1", "row-2"]; 2]), "?pay.positions?");

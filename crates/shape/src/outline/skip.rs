@@ -16,8 +16,9 @@ const ISLANDS: [(&str, &[&str]); 5] = [
     ("template", &[]),
 ];
 
-/// The table for the content of `name`, which stands in `context`, unless no reader could follow that.
-pub fn table(name: &str, context: Context) -> Option<Table> {
+/// The table for the content of `name`, which stands in `context`, unless no reader could follow that. Unless it
+/// `takes_digits`, no text in it has one.
+pub fn table(name: &str, context: Context, takes_digits: bool) -> Option<Table> {
     name.is_ascii().then_some(())?;
     let mut names = vec![name];
     let mut island = 0;
@@ -28,7 +29,7 @@ pub fn table(name: &str, context: Context) -> Option<Table> {
         }
         special_names().chain(["desc", "foreignobject"]).for_each(|it| names.push(it));
     }
-    let rules = Rules { names, context, deepest: if name == "div" { 8 } else { 3 } };
+    let rules = Rules { names, context, takes_digits, deepest: if name == "div" { 8 } else { 3 } };
     let start = State { depth: 0, island: island as u8, at: At::Text };
     Some(Table::silent(start, |state, byte| rules.step(state, byte), |state| state.at == At::Done))
 }
@@ -37,6 +38,7 @@ struct Rules<'a> {
     /// Those that must be told from others. The first is the skipped element's.
     names: Vec<&'a str>,
     context: Context,
+    takes_digits: bool,
     /// How many elements of that name may be open inside it.
     deepest: u8,
 }
@@ -85,6 +87,7 @@ impl Rules<'_> {
         let within = |step: Step<At>| if let Step::To(at) = step { at } else { At::Text };
         let at = match (state.at, byte) {
             (At::Text, b'<') => At::Opening(1),
+            (At::Text | At::Cdata(_), b'0'..=b'9') if !self.takes_digits => return None,
             (At::Text, _) => At::Text,
             (At::Opening(1), b'!') => At::Opening(2),
             (At::Opening(1), b'/') => At::Name { is_end: true, name: 0, len: 0 },

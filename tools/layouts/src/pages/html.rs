@@ -7,6 +7,8 @@ use crate::{
     spelling::Sign,
 };
 
+pub const NOTE: &str = "The above is not yours to spend";
+pub const BELOW: &str = "Held for others";
 const EMPTY: &str = "Nothing to show";
 
 pub fn page(sheet: &Sheet) -> String {
@@ -96,12 +98,15 @@ fn rows(sheet: &Sheet, section: &Section) -> String {
     }
     let layout = sheet.layout;
     let [mut shown, folded] = [false, true].map(|is_folded| {
-        let entries =
-            section.entries.iter().filter(|it| is_folded == (it.is_void && layout.void == Void::Folded));
+        let entries = section
+            .entries
+            .iter()
+            .filter(|it| is_folded == (it.is_void && matches!(layout.void, Void::Folded | Void::Below)));
         String::from_iter(entries.enumerate().map(|(index, it)| row(sheet, it, index)))
     });
     shown += &match layout.format {
         _ if folded.is_empty() => folded,
+        _ if layout.void == Void::Below => notice(sheet, "group", BELOW) + &folded,
         Format::Table => format!("</tbody><tbody hidden>{folded}</tbody><tbody>"),
         Format::List => format!("<li hidden><ul>{folded}</ul></li>"),
         _ => format!("<div style=\"display: none\">{folded}</div>"),
@@ -126,14 +131,15 @@ fn row(sheet: &Sheet, entry: &Entry, index: usize) -> String {
         _ => "",
     };
     let cells = String::from_iter(layout.columns.iter().map(|&it| cell(sheet, entry, it)));
-    match layout.format {
+    let row = match layout.format {
         Format::Table if layout.idiom % 5 == 1 => {
             format!("<tr class=\"{}\"{marks}>{cells}</tr>\n", ["odd", "even"][index % 2])
         }
         Format::Table => format!("<tr{marks}>{cells}</tr>\n"),
         Format::List => format!("<li class=\"row\"{marks}>{cells}</li>\n"),
         _ => format!("<div class=\"tile\"{marks}>{cells}</div>\n"),
-    }
+    };
+    if entry.is_void && layout.void == Void::Noted { row + &notice(sheet, "note", NOTE) } else { row }
 }
 
 fn cell(sheet: &Sheet, entry: &Entry, column: Column) -> String {
@@ -148,6 +154,9 @@ fn cell(sheet: &Sheet, entry: &Entry, column: Column) -> String {
         }
         (Column::Amount, Sign::Red) if is_negative => format!("<span style=\"color:red\">{text}</span>"),
         (Column::Amount, Sign::Red) => format!("<span>{text}</span>"),
+        (Column::Amount, Sign::Beside(marks)) => {
+            format!("{}<span>{text}</span>", marks[usize::from(is_negative)])
+        }
         (Column::Id, _) if layout.idiom.is_multiple_of(2) => format!("<a href=\"/details\">{text}</a>"),
         _ => text,
     };

@@ -5,7 +5,10 @@ mod html;
 mod json;
 mod xml;
 
-pub use self::json::root_pointer;
+pub use self::{
+    html::{BELOW, NOTE},
+    json::root_pointer,
+};
 use crate::{
     customer::{Customer, Entry},
     layout::{Column, Format, Grouping, Layout, Void},
@@ -38,7 +41,7 @@ pub fn responses(layout: &Layout, customer: &Customer) -> Vec<String> {
     let count = customer.entries.chunks(size).count();
     let response = |(index, entries): (usize, &[Entry])| {
         let next = (index + 1 < count).then(|| cursor(customer, index + 1));
-        let sheet = Sheet { layout, customer, sections: sections(layout, entries), next };
+        let sheet = Sheet { layout, customer, sections: sections(layout, customer, entries), next };
         let (media_type, body) = match layout.format {
             Format::Json | Format::QuotedJson => ("application/json", json::page(&sheet)),
             Format::Table | Format::Cards | Format::List => ("text/html; charset=utf-8", html::page(&sheet)),
@@ -64,12 +67,13 @@ pub fn section_of(layout: &Layout, entry: &Entry) -> usize {
     }
 }
 
-fn sections<'a>(layout: &Layout, entries: &'a [Entry]) -> Vec<Section<'a>> {
+fn sections<'a>(layout: &Layout, customer: &Customer, entries: &'a [Entry]) -> Vec<Section<'a>> {
     let mut sections = Vec::from_iter(layout.sections.iter().enumerate().map(|(index, &(title, key))| {
         let entries = entries.iter().filter(|it| section_of(layout, it) == index);
         Section { title, key, entries: entries.take(layout.page_size()).collect() }
     }));
     sections.retain(|it| layout.keeps_empty_sections || !it.entries.is_empty());
+    sections.retain(|it| !customer.has_outage || it.entries.iter().all(|it| it.kind < 2));
     if layout.is_reversed {
         sections.reverse();
     }
@@ -82,7 +86,7 @@ fn cell(layout: &Layout, customer: &Customer, entry: &Entry, column: Column) -> 
     let cents = entry.signed(layout);
     match (column, money.sign, void) {
         (Column::Id, ..) => entry.id.clone(),
-        (Column::Kind, ..) => kinds[entry.kind].to_owned(),
+        (Column::Kind, ..) => layout.kind_form.replace('%', kinds[entry.kind]).replace('#', &entry.id),
         (Column::Memo, ..) => entry.memo.clone(),
         (Column::Holder, ..) => customer.name.to_owned(),
         (Column::Day, ..) => write_day(dates, entry.day),

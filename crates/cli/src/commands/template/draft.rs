@@ -134,7 +134,7 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     requests.check_request_rules().map_err(|mistakes| super::mistaken(&args.file, &mistakes))?;
     let samples = &args.customers.samples(requests, Some(&args.template))?;
     let fetched = samples.iter().map(|_| Fetched::default()).collect();
-    let given = args.answers()?;
+    let given = Answers { is_present: is_asked(output), ..args.answers()? };
     let mut session = Session { args, output, file, requests, samples, fetched, answers: given.clone() };
     let (mut draft, mut reports) = session.draft()?;
     let (trials, tallies): (Vec<_>, Vec<_>) = loop {
@@ -444,9 +444,14 @@ fn report(Shaped { readings, notes }: &Shaped, output: &Output) {
     notes.iter().for_each(|note| output.note(format_args!("  {}", escape(note))));
 }
 
+/// Whether the author sits at a terminal.
+fn is_asked(output: &Output) -> bool {
+    stdin().is_terminal() && !output.is_json()
+}
+
 /// At a terminal this asks the questions, and elsewhere it fails with all of them.
 fn interview(asked: &[Question], answers: &mut Answers, output: &Output) -> Result<(), Failure> {
-    if stdin().is_terminal() && !output.is_json() {
+    if is_asked(output) {
         return questions::ask(asked, answers, &mut stdin().lock(), output);
     }
     output.note(questions::for_script(asked));

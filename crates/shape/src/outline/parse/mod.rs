@@ -78,7 +78,7 @@ pub struct Parser<'a> {
     fields: HashMap<String, (usize, Option<usize>)>,
     holes: HashMap<(String, Within, Option<usize>), Arc<Hole>>,
     /// The content of elements that are read whole, by their names and whether they are tame.
-    contents: HashMap<(String, bool), Arc<Hole>>,
+    contents: HashMap<(String, bool, bool), Arc<Hole>>,
     /// The request's cursor, unless its JSON has that.
     cursor: Option<&'a Field>,
     hole_states: usize,
@@ -263,11 +263,16 @@ impl<'a> Parser<'a> {
                     tag.span.end,
                     "a script or a style sheet is written as {any}",
                 )?;
-                self.whole(tag, Reads::Code, around, || Some(Table::of(*raw)))?
+                self.whole(tag, (Reads::Code, true), around, || Some(Table::of(*raw)))?
             }
-            Inside::Markup(_) if inner == Some("{skip}") && matches!(self.writer, Writer::Author) => {
+            Inside::Markup(_)
+                if matches!((inner, self.writer), (Some("{skip}" | "{skip but digits}"), Writer::Author)) =>
+            {
                 require(!around.is_in_row, tag.span.end, "a row can't have a {skip}")?;
-                self.whole(tag, Reads::Skip, around, || skip::table(&tag.name, around.context))?
+                let takes_digits = inner == Some("{skip}");
+                self.whole(tag, (Reads::Skip, takes_digits), around, || {
+                    skip::table(&tag.name, around.context, takes_digits)
+                })?
             }
             Inside::Markup(content) => {
                 let ancestors = format!("{}{} ", around.ancestors, tag.name);
@@ -292,11 +297,11 @@ impl<'a> Parser<'a> {
     fn whole(
         &mut self,
         tag: &Tag,
-        reads: Reads,
+        (reads, takes_digits): (Reads, bool),
         around: &Around,
         table: impl FnOnce() -> Option<Table>,
     ) -> Parsed<(Form, Holds)> {
-        let key = (tag.name.clone(), around.context.is_tame);
+        let key = (tag.name.clone(), around.context.is_tame, takes_digits);
         if !self.contents.contains_key(&key) {
             let cause = "no reader can find the end of this element here. Skip one around it";
             let table = table().ok_or_else(|| Flaw::new(tag.span.start, cause))?;
