@@ -165,6 +165,11 @@ impl Collector {
         self.leading.may_all_be_tickets()
     }
 
+    /// Whether all that [`Self::data_len`] counts may be more tickets than the server usually sends.
+    pub fn may_be_surplus_tickets(&self) -> bool {
+        self.leading.may_be_surplus_tickets()
+    }
+
     fn read_clear(&mut self, bytes: &[u8]) -> Result<(), Error> {
         let Some(stream) = &mut self.clear else { return Ok(()) };
         stream.push(bytes);

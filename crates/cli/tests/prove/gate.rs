@@ -213,6 +213,24 @@ async fn on_a_weak_link_every_session_is_set_up_before_the_first_post_leaves() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_further_post_is_sent_for_a_proof_that_has_lost_a_page_or_its_minute() {
+    let scene = Scene::new();
+    let once = |number| scene.request(&format!("/page/{number}"), json!({"repeatable": false}));
+    let mut requests = Vec::from_iter((0..4).map(once));
+    requests[1..].iter_mut().for_each(|request| request["json"]["name"] = "{value}".into());
+    scene.write(requests.into(), json!({}), json!({}));
+    scene.site.serve(|_| None);
+    let error = scene.prove_by_puppet("", |_| {}).0.await.err().unwrap();
+    assert!(error.party() == Party::Server && scene.site.provers_requests().len() <= 2, "{error}");
+
+    // A bank that takes a minute over the first page.
+    scene.site.serve(|_| Some((200, page().to_string())));
+    let error =
+        scene.prove_by_puppet("proving", |world| world.now += Duration::from_secs(61)).0.await.err().unwrap();
+    assert!(error.capture_file().is_some() && scene.site.provers_requests().len() <= 2, "{error}");
+}
+
 #[test]
 fn a_posts_redirect_is_kept_if_it_cannot_be_followed_or_leads_to_a_refusal() {
     let stage = Stage::simulated(1, &[]);

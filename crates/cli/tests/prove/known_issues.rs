@@ -72,7 +72,7 @@ async fn known_issue_on_a_weak_link_pages_by_cursor_are_set_up_within_their_minu
     let scene = Scene::new();
     let skeleton = json!({"id": "{owner}", "name": "{holder}", "next": "{next}", "rows": [{"id": "{tx}", "pay": "{pay}"}]});
     let pages = json!({"most": 6, "cursor": "next", "url": scene.site.url("/tx?c={{next}}")});
-    let lists = json!({"/rows": {"take": "all", "most": 4, "distinct": "tx", "end": {"cursor": true}}});
+    let lists = json!({"/rows": {"take": "all", "most": 6, "distinct": "tx", "end": {"cursor": true}}});
     let fields =
         json!({"tx": {"type": "id"}, "pay": {"type": "amount", "like": "1234.56", "sum_at_least": "401"}});
     let request = scene.request("/tx?c=page-1", json!({"json": skeleton, "pages": pages, "lists": lists}));

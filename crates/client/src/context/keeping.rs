@@ -60,6 +60,11 @@ impl<'a> Keeping<'a> {
         latest.is_some()
     }
 
+    /// Whether it has a session of this fetch and these requests.
+    pub fn has(&self, fetch: usize, group: &[usize]) -> bool {
+        self.entries.lock().iter().any(|it| it.fetch == fetch && it.recorded.group == group)
+    }
+
     /// Adds to a failure whatever can't be fetched again.
     pub fn add_to(&self, error: Error) -> Error {
         self.latest.lock().take().into_iter().fold(error, Error::keeping_unfinished)

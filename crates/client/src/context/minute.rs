@@ -1,4 +1,4 @@
-//! Keeping a template's pages within their minute on a weak link.
+//! Keeping a template's pages within their minute on a weak link, and knowing when its proof can no longer be made.
 //!
 //! Only two sessions of a login run at once, so the others would download their set-ups after the first pages were
 //! fetched. If the link is too weak for that, the first pages wait, and the other sessions are set up ahead of their turn.
@@ -9,6 +9,7 @@ use std::{
 };
 
 use blindnotary_decisions::watched::Watched;
+use blindnotary_proof::WINDOW_MS;
 use blindnotary_session::Plan;
 use blindnotary_transport::{Platform, platform::meter::Meter};
 use futures::{Stream, StreamExt, future::ready, stream};
@@ -81,6 +82,10 @@ struct State {
     is_hastened: bool,
     /// Whether a page has been let through. From then on every wait is at the minute's cost.
     has_begun: bool,
+    /// When each request left that can't be sent again, with its index in the template.
+    spent: Vec<(Duration, usize)>,
+    /// Whether a fetch has failed for good, and left nothing of its page.
+    lacks_page: bool,
 }
 
 impl Minute {
@@ -113,6 +118,29 @@ impl Minute {
     /// Returns once it [`admits`](Self::admits) the fetch.
     pub async fn admission(&self, download: &Arc<Download>, plan: Plan) {
         self.0.until(|state| state.admits(download, plan).then_some(())).await;
+    }
+
+    /// The request with this index, which can't be sent again, leaves `now`.
+    pub fn spend(&self, request: usize, now: Duration) {
+        self.0.lock().spent.push((now, request));
+    }
+
+    /// The proof will lack a page, whatever its other sessions do.
+    pub fn lose_page(&self) {
+        self.0.lock().lacks_page = true;
+    }
+
+    /// Why there could be no proof, even with an answer to this `request` if it left `now`.
+    pub fn hindrance(&self, request: usize, now: Duration) -> Option<&'static str> {
+        let state = self.0.lock();
+        let is_too_early = |&(left, other): &(Duration, usize)| {
+            other != request && now - left > Duration::from_millis(WINDOW_MS)
+        };
+        match (state.lacks_page, state.spent.iter().any(is_too_early)) {
+            (true, _) => Some("another of the template's pages had failed"),
+            (_, true) => Some("the template's pages must lie within a minute, and that was over"),
+            _ => None,
+        }
     }
 
     /// Measures the link, and has an item if a session that waits for its turn should be set up meanwhile.

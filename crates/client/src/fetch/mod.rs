@@ -128,7 +128,8 @@ impl<'a, P: Platform> Fetch<'a, P> {
         self.machine.fetch(self.context.platform.now(), order.demand(self.context.retry_for));
         let (lookups, wanted) = mpsc::unbounded();
         let goal = Goal::Fetch { order, lookups };
-        let hastening = stream::iter(order.minute.map(|minute| minute.hastening(self.context))).flatten();
+        let hastening =
+            stream::iter(order.minute.map(|(minute, _)| minute.hastening(self.context))).flatten();
         let hastening = hastening.map(|()| Done::Event(Event::Hasten));
         let mut served =
             self.drive(&goal, stream::select(wanted.map(Done::Wanted), Box::pin(hastening))).await?;

@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | The notary and the relay have shown life within a heartbeat, and the notary has the log | Yes | Yes |
 //! | The caller isn't stopping, and has time left | Yes | Yes |
+//! | The proof has lost no page, and its minute isn't over | Yes | Yes |
 //! | The proof's other sessions will fit its minute | Yes | |
 //! | The server is known to take this form of request | Yes | |
 //! | The count of lost sessions is stored | Yes | |
@@ -71,7 +72,7 @@ impl<P: Platform> Admitted<P> {
 impl<'a, P: Platform> Session<'a, P> {
     /// Whether a page that was fetched now would leave the proof's other sessions time for theirs.
     pub(super) fn fits_minute(&self, plan: Plan) -> bool {
-        self.order.minute.is_none_or(|minute| minute.admits(&self.fleet.download, plan))
+        self.order.minute.is_none_or(|(minute, _)| minute.admits(&self.fleet.download, plan))
     }
 
     /// Completes this session's set-up, and waits for the others'.
@@ -82,7 +83,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let Self { admitted, fleet, order, .. } = *self;
         let prepared = on_heap(|| admitted.complete(prepared)).await?;
         fleet.download.ends();
-        if let Some(minute) = order.minute {
+        if let Some((minute, _)) = order.minute {
             let admission = minute.admission(&fleet.download, prepared.plan());
             admitted.notary.beside(Phase::RESPONSE, admission.map(Ok)).await?;
         }
@@ -106,14 +107,15 @@ impl<'a, P: Platform> Session<'a, P> {
         }
     }
 
-    /// Fails if the request can't be sent again, and the caller will have given up before its answer is attested.
-    pub(super) fn check_time_left(&self) -> Result<(), Error> {
+    /// Fails if the request can't be sent again, and its answer would come too late for the caller or for the proof.
+    pub(super) fn check_not_in_vain(&self) -> Result<(), Error> {
         let Self { context, order, .. } = *self;
-        if order.repeatable || context.responses_due.is_none_or(|due| context.platform.now() < due) {
-            return Ok(());
-        }
-        let message =
-            format!("too little time was left to see the {} through, so it wasn't sent", order.methods[0]);
+        let now = context.platform.now();
+        let is_late = context.responses_due.is_some_and(|due| now >= due);
+        let of_proof = || order.minute.and_then(|(minute, request)| minute.hindrance(request, now));
+        let why = is_late.then_some("too little time was left to see it through").or_else(of_proof);
+        let Some(why) = why.filter(|_| !order.repeatable) else { return Ok(()) };
+        let message = format!("a {} wasn't sent, since {why}", order.methods[0]);
         Err(Error::new(Kind::Timeout, Party::Local, message).transient())
     }
 
@@ -129,7 +131,8 @@ impl<'a, P: Platform> Session<'a, P> {
                 admitted.notary.beside(Phase::HANDSHAKE, context.platform.sleep(left).map(Ok)).await?;
             }
             admitted.notary.while_server_waits(keyed.server.connected, on_heap(|| self.hold(keyed))).await?;
-            self.check_time_left()?;
+            self.check_not_in_vain()?;
+            order.minute.inspect(|(minute, request)| minute.spend(*request, context.platform.now()));
         }
         Ok(context.stopping.admit(order.repeatable).await)
     }

@@ -144,7 +144,7 @@ impl<'a, P: Platform> Session<'a, P> {
     }
 
     async fn expose(&self, server: &mut Server<'a, P>, permit: Permit) -> Result<Exposure, Error> {
-        self.check_time_left()?;
+        self.check_not_in_vain()?;
         let exposure = on_heap(|| self.admitted.expose(self.context, server, permit)).await?;
         if self.is_last {
             self.admitted.notary.becomes_irreplaceable();

@@ -54,8 +54,8 @@ pub struct Order<'a> {
     pub set_cookies: Option<Arc<SetCookies>>,
     /// Passes its sessions on to the caller's keeper, with the fetch and the indexes of these requests.
     pub keeping: Option<(&'a Keeping<'a>, usize, Vec<usize>)>,
-    /// What keeps a template's pages within their minute.
-    pub minute: Option<&'a Minute>,
+    /// What keeps a template's pages within their minute, with the index of the first of these requests.
+    pub minute: Option<(&'a Minute, usize)>,
     /// The requests that redirected to a single page's.
     pub earlier: &'a [Redirected],
     /// What they hide, which limits the sessions that may fail.
@@ -137,6 +137,11 @@ impl Order<'_> {
         keeping.note(entry, |proved| {
             self.set_cookies.as_ref().map_or(self.earlier.to_vec(), |it| it.outside(proved))
         })
+    }
+
+    /// Whether one of its sessions has been kept, so that the log may have an attestation of it.
+    pub fn is_kept(&self) -> bool {
+        self.keeping.as_ref().is_some_and(|(keeping, fetch, group)| keeping.has(*fetch, group))
     }
 
     /// Whether it could give no proof at a server with the wrong habits, and couldn't be sent again in another form.

@@ -263,7 +263,11 @@ async fn fetch_on_cue<P: Platform>(
         if !wait.is_zero() {
             context.platform.sleep(wait).await;
         }
-        match fetch.run(&order).await? {
+        let served = fetch.run(&order).await;
+        if served.is_err() && !order.is_kept() {
+            minute.lose_page();
+        }
+        match served? {
             Served::Pages(fetched) => Ok(Some(fetched)),
             Served::Apart => Ok(None),
             Served::Redirect(_) => unreachable!("no redirect is followed"),

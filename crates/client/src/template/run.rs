@@ -184,7 +184,7 @@ impl<'a> Run<'a> {
             template: Some(template),
             set_cookies: Some(self.foreseen.set_cookies.clone()),
             keeping: self.keeping.map(|keeping| (keeping, share.fetch, group.clone())),
-            minute: Some(self.minute),
+            minute: Some((self.minute, group[0])),
             earlier: &[],
             secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
             binding: Box::new(|| Binding::for_template(&options.bind, template.hash())),

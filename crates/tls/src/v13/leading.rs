@@ -119,6 +119,12 @@ impl Leading {
         !self.has_ended && counted.first().filter(|&&first| !self.is_expected(first)).is_some_and(are_alike)
     }
 
+    /// Whether all the records that count as data are as long as tickets, and count only since enough of those have come.
+    pub fn may_be_surplus_tickets(&self) -> bool {
+        let counted = &self.lengths[self.skipped().count()..];
+        !self.has_ended && !counted.is_empty() && counted.iter().all(|&len| self.is_expected(len))
+    }
+
     fn is_expected(&self, len: usize) -> bool {
         len == ALERT_LEN || self.tickets().is_some_and(|tickets| tickets.contains(&len))
     }

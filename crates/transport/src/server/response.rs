@@ -181,6 +181,8 @@ impl<'a, P: Platform> Response<'a, P> {
                 }
                 true => brief,
             };
+            let may_not_have_begun = self.held_back.is_none() && self.collector.may_be_surplus_tickets();
+            let limit = if may_not_have_begun { limit.max(LONG) } else { limit };
             if limit.is_zero() {
                 self.seen = Some(self.collector.records().len());
                 return Ok(End::Quiet);
