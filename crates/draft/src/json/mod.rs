@@ -282,7 +282,7 @@ impl Drafter<'_, '_> {
         self.rows.push(rows.path.clone());
         let row = self.value(&rows, &under(marks, position))?;
         self.rows.pop();
-        let is_added_outside = self.is_added_outside(place, &self.loose[outside..].to_vec())?;
+        let is_added_outside = self.is_added_outside(place, outside)?;
         let fields = Vec::from_iter(self.loose[outside..].iter().map(String::as_str));
         let of_all = Vec::from_iter(
             self.meant.lists.iter().filter(|it| it.take == "all" && it.path.starts_with(&place.path)),
@@ -313,9 +313,10 @@ impl Drafter<'_, '_> {
         Ok(row)
     }
 
-    /// Whether a total over one of the `fields` of the list at `place` adds the rows of a list around that. The author is
+    /// Whether a total over a field of the list at `place`, from the `first` loose one on, adds the rows of a list around that. The author is
     /// asked unless only the inner rows have an id, since an account's balances of two days are the same money.
-    fn is_added_outside(&mut self, place: &Place, fields: &[String]) -> Result<bool> {
+    fn is_added_outside(&mut self, place: &Place, first: usize) -> Result<bool> {
+        let fields = &self.loose[first..];
         let Some(sum) = fields.iter().find(|it| self.interview.is_summed(it)) else { return Ok(false) };
         let row = self.rows.last();
         let is_outer_id = |(field, path): &&(Pointer, Vec<usize>)| {

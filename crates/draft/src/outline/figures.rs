@@ -34,7 +34,7 @@ fn clocks(tokens: &[Token]) -> Vec<Range<usize>> {
     let gap = |from: usize, to: usize| String::from_iter(tokens[from + 1..to].iter().map(|it| &*it.plain));
     let exists = |[year, month, day]: [usize; 3]| {
         let [year, month, day] =
-            [number(year).filter(|_| tokens[year].plain.len() % 2 == 0), number(month), number(day)];
+            [number(year).filter(|_| tokens[year].plain.len().is_multiple_of(2)), number(month), number(day)];
         let small = |it: Option<i16>| i8::try_from(it?).ok();
         Date::new(year.filter(|it| *it < 100 || (1900..2200).contains(it))?, small(month)?, small(day)?).ok()
     };

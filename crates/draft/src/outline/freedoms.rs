@@ -32,16 +32,17 @@ pub enum Refused {
     Mix,
 }
 
-/// The freedoms that the author has refused, by their names. Each has the pages' indexes and the bytes that it took.
+/// A page's index, and some of its bytes.
+type Span = (usize, RangeInclusive<usize>);
+
+/// The freedoms that the author has refused, by their names. Each has what it took.
 #[derive(Clone, Default)]
-pub struct Refusals(BTreeMap<String, (Refused, Vec<(usize, RangeInclusive<usize>)>)>);
+pub struct Refusals(BTreeMap<String, (Refused, Vec<Span>)>);
 
 impl Refusals {
     /// How many of this `sort` took what a page has at an offset.
     pub fn has(&self, sort: Refused, (page, offset): (usize, usize)) -> usize {
-        let took = |spans: &[(usize, RangeInclusive<usize>)]| {
-            spans.iter().any(|it| it.0 == page && it.1.contains(&offset))
-        };
+        let took = |spans: &[Span]| spans.iter().any(|it| it.0 == page && it.1.contains(&offset));
         self.0.values().filter(|it| it.0 == sort && took(&it.1)).count()
     }
 
