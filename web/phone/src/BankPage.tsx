@@ -42,6 +42,8 @@ export function BankPage({ host, url, reports }: { host: Host; url: string; repo
         // A page can begin a load that never ends, so an origin shows only once its page has come.
         onLoadStart={({ nativeEvent }) => {
           host.visiting(nativeEvent.url);
+          // Android lets a load through if the filter above answers late.
+          if (nativeEvent.url.startsWith("http:")) host.bankIsGone();
           setOrigin((shown) => (shown === originOf(nativeEvent.url) ? shown : undefined));
         }}
         onLoad={({ nativeEvent }) => {

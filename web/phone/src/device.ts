@@ -4,6 +4,7 @@ import CookieManager, { type Cookie } from "@preeternal/react-native-cookie-mana
 import type { Counts, Parcel } from "blindnotary/host";
 import { NativeModules, Platform } from "react-native";
 
+import { asSetCookie } from "./cookies";
 import { readText, writeText } from "./texts";
 
 /** iOS has a second store, for the app's own requests. */
@@ -68,6 +69,12 @@ export function cookieHeader(url: string): Promise<string> {
   return CookieManager.getCookieHeader(url, WEB_VIEWS);
 }
 
+/** On Android the library's `set` always names a domain, which widens a host's own cookie or has it refused. */
+function setCookie(origin: string, cookie: Cookie): Promise<boolean> {
+  if (Platform.OS === "ios") return CookieManager.set(origin, cookie, WEB_VIEWS);
+  return CookieManager.setFromResponse(origin, asSetCookie(cookie));
+}
+
 /** Runs `wipe`, which deletes all cookies, and puts those of `origin` back. After a crash the next wipe does that. */
 function sparing(origin: string, wipe: () => Promise<unknown>): Promise<void> {
   return inTurn(async () => {
@@ -76,7 +83,8 @@ function sparing(origin: string, wipe: () => Promise<unknown>): Promise<void> {
     // A full disk mustn't leave the login in place.
     await write("spared", kept).catch(() => {});
     const putBack = async () => {
-      for (const cookie of kept) await CookieManager.set(origin, cookie, WEB_VIEWS);
+      // One that the store refuses mustn't cost the others, or stop every check.
+      for (const cookie of kept) await setCookie(origin, cookie).catch(() => false);
       await CookieManager.flush();
     };
     await wipe()

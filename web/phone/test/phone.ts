@@ -154,6 +154,13 @@ export class Phone {
       (await this.engine.cookies(url)).map(({ name, value }) => `${name}=${value}`).join("; "),
     getAsArray: (url: string) => (this.#hasMounted ? this.engine.cookies(url) : []),
     set: (_: string, cookie: Cookie) => this.engine.setCookie(cookie),
+    setFromResponse: (url: string, header: string) => {
+      const [, name = "", value = ""] = /^([^=]*)=([^;]*)/.exec(header) ?? [];
+      const attribute = (key: string) => new RegExp(`; ${key}=?([^;]*)`).exec(header)?.[1];
+      const [domain, path] = [attribute("Domain") ?? new URL(url).hostname, attribute("Path") ?? "/"];
+      const [secure, httpOnly] = [attribute("Secure") !== undefined, attribute("HttpOnly") !== undefined];
+      return this.engine.setCookie({ name, value, domain, path, secure, httpOnly });
+    },
     clearAll: () => this.engine.clearCookies(),
     clearCache: () => this.engine.clearCache(),
     deleteBrowsingData: () => this.engine.deleteBrowsingData?.() ?? true,

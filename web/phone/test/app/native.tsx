@@ -49,6 +49,7 @@ export const cookies: Partial<typeof Cookies> = {
   getCookieHeader: (url: string) => call("getCookieHeader", url),
   getAsArray: (url: string) => call("getAsArray", url),
   set: (url: string, cookie: object) => call("set", url, cookie),
+  setFromResponse: (url: string, header: string) => call("setFromResponse", url, header),
   clearAll: () => call("clearAll"),
   flush: () => Promise.resolve(),
 };
