@@ -29,8 +29,8 @@ pub struct Choices {
     /// The caller's promise to show the borrower every item of the report's `needs_consent`, and to pass the proof on
     /// only if they agree. It never lets a secret through.
     pub will_review: bool,
-    /// What the borrower permits that is otherwise refused: a host that may get their values, a request that they
-    /// haven't made, as in `GET bank.example/me`, or `reads` for every request that only reads.
+    /// What the borrower permits that is otherwise refused: a host that may get their values, a request by its
+    /// name, as in `POST bank.example/me`, or `reads` for every GET that has no arguments of the template's own.
     pub allow: Vec<String>,
 }
 

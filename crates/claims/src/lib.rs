@@ -38,7 +38,7 @@ use blindnotary_template::Template;
 use blindnotary_zk::relation::HeadStart;
 pub use choices::{Choices, learn};
 #[doc(inline)]
-pub use consent::{CODE_LEN, Class, ConsentItem, ConsentKind, decoded};
+pub use consent::{CODE_LEN, Class, ConsentItem, ConsentKind, decoded, without_secrets};
 pub use contents::Contents;
 #[doc(inline)]
 pub use headers::is_usual_accept;

@@ -5,13 +5,18 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use crate::file::bounds::{Item, MAX_SEVERAL, several};
+use crate::{
+    Recording,
+    file::bounds::{Item, MAX_SEVERAL, several},
+    http::Request,
+    tape::Tape,
+};
 
-/// A request that was answered with a redirect, or a template's that went before its proved ones. It is as secret as the
+/// A request that was answered with a redirect, or a template's that is in no proved session. It is as secret as the
 /// login.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redirected {
-    /// Empty for a template's, whose values the proved requests have too.
+    /// Empty for a template's whose values the proved requests have too.
     pub(crate) request: Vec<u8>,
     /// The value of each Set-Cookie header of its response.
     #[serde(deserialize_with = "several")]
@@ -24,6 +29,21 @@ impl Redirected {
     /// Stands for a template's response that the bank may have sent and that was never read, so its cookies are unknown.
     pub fn unread() -> Self {
         Self { request: Vec::new(), set_cookies: Vec::new() }
+    }
+
+    /// What must be kept of a session that is taken out of its capture: each request, and the cookies that were set.
+    pub fn of_session(recording: &Recording) -> Vec<Self> {
+        let Ok(texts) = recording.decrypt() else { return vec![Self::unread()] };
+        let mut kept = Self::of_responses(texts.data());
+        let (mut tape, mut at) = (Tape::open(&texts.request), 0);
+        while let Ok(request) = Request::walk_from(&mut tape, at) {
+            kept.push(Self {
+                request: texts.request[at..request.body.end].to_vec(),
+                set_cookies: Vec::new(),
+            });
+            at = if request.has_marker { texts.request.len() } else { request.body.end };
+        }
+        kept
     }
 
     /// What must be kept of a template's responses, of which `stream` may have several, or only the start.

@@ -164,6 +164,14 @@ impl TemplateCapture {
         )
     }
 
+    /// The session with this index as the capture of its page. No proof from that shows another session's login either.
+    pub fn only_session(&self, index: usize) -> Option<Capture> {
+        let others = self.captures.iter().enumerate().filter(|it| it.0 != index);
+        let others = others.flat_map(|(_, capture)| Redirected::of_session(&capture.recording));
+        let earlier = self.earlier().iter().cloned().chain(others).collect();
+        Some(Capture { earlier, ..self.captures.get(index)?.clone() })
+    }
+
     /// What is kept of the requests that are in none of its sessions.
     pub fn earlier(&self) -> &[Redirected] {
         self.captures.first().map_or(&[], |first| &first.earlier)

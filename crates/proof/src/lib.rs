@@ -45,7 +45,7 @@ pub use blindnotary_claims::{
     Redirected, Report, RequestReport, ResponseReport, RowReport, SessionReport, Summary, TableReport,
     TemplateReport, TlsReport, Trial, TrustReport, Verified, VerifyOptions, View, WINDOW_MS, amend,
     build_readers_of_heads, decoded, describe_amended, describe_change, escape, is_usual_accept, learn,
-    parse_arrival, roughly, shell_word, with_verify_options,
+    parse_arrival, roughly, shell_word, with_verify_options, without_secrets,
 };
 pub use blindnotary_error::{Change, Error, Kind, Mismatch, Standing};
 pub use blindnotary_evidence::{Binding, Recording, WriteKeys, check_reference, file::MAX_FILE};

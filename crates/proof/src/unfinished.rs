@@ -62,13 +62,15 @@ impl Unfinished {
         self.sessions.iter().all(|session| session.attestation.is_some())
     }
 
-    /// The capture of the sessions that are attested, if any is.
+    /// The capture of the sessions that are attested, if any is. No proof from it shows the others' logins.
     pub fn attested(&self) -> Option<Kept> {
         let capture = |Recorded { group, recording, attestation }: &Recorded| {
             Some((group.clone(), Capture::new(recording.clone(), attestation.clone()?)))
         };
         let (groups, mut captures): (_, Vec<_>) = self.sessions.iter().filter_map(capture).unzip();
-        captures.first_mut()?.earlier = self.earlier.clone();
+        let left_out = self.sessions.iter().filter(|it| it.attestation.is_none());
+        let left_out = left_out.flat_map(|it| Redirected::of_session(&it.recording));
+        captures.first_mut()?.earlier = self.earlier.iter().cloned().chain(left_out).collect();
         Some(match self.template.clone() {
             Some(template) => Kept::Template(TemplateCapture { template, captures, groups }.into()),
             None => Kept::Page(captures.remove(0).into()),

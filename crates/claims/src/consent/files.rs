@@ -1,53 +1,168 @@
 //! The texts that a PDF or a PNG has packed inside it, so that they can be searched for the login.
 //!
-//! No structure of the file is trusted or needed: whatever starts as a zlib stream does is inflated.
+//! A lender gets every byte of the file, so its table of objects isn't followed: that leaves out earlier revisions. Each
+//! stream is decoded where it stands, as is whatever else starts like zlib. Only a right checksum lets the search pass
+//! over any byte, and a stream that can't be decoded refuses the file.
 
 use flate2::{Decompress, FlushDecompress, Status};
 use memchr::memmem;
 
-use super::search::squeezed;
-use crate::error::{Kind, Result};
+use super::{
+    printed::{Font, strings},
+    search::squeezed,
+};
+use crate::error::{Error, Kind, Result};
 
+/// With this name among the values that are no secrets, the borrower vouches for a document that can't be searched.
+const DOCUMENT: &str = "document";
 /// The most bytes that one file may unpack to, without its pictures.
 const MOST_UNPACKED: usize = 64 << 20;
-/// How often a text may have been packed: an attached file's stream may be in ASCII85, and compressed.
+/// How often a text may have been packed: an attached file has streams of its own.
 const LAYERS: u8 = 3;
 /// How far before a stream its dictionary may start. A picture's palette alone can take 4,096 bytes, as four inks in octal.
 const DICTIONARY: usize = 8192;
+/// The filters that only a picture has.
+const CODECS: [&[u8]; 4] = [b"DCTDecode", b"JPXDecode", b"CCITTFaxDecode", b"JBIG2Decode"];
 
 /// Each text that `file` has packed, and the strings of each text and of the file, joined as a reader prints them.
-pub(crate) fn unpacked(file: &[u8]) -> Result<Vec<Vec<u8>>> {
-    let mut texts = Vec::new();
-    let mut room = MOST_UNPACKED;
-    unpack(file, LAYERS, &mut room, &mut texts)?;
-    Ok(texts)
+pub(crate) fn unpacked(file: &[u8], no_secrets: &[String]) -> Result<Vec<Vec<u8>>> {
+    let mut unpacker = Unpacker { room: MOST_UNPACKED, texts: Vec::new(), obstacle: None };
+    unpacker.unpack(file, LAYERS)?;
+    if let Some(obstacle) = unpacker.obstacle.filter(|_| !no_secrets.iter().any(|it| it == DOCUMENT)) {
+        return Err(Kind::Credential.error(format!(
+            "the document {obstacle}, so it can't be searched for your login. If you have read all of it, and it has \
+             nothing with which someone might log in as you, add --show-credential {DOCUMENT}"
+        )));
+    }
+    let mut fonts = Vec::from_iter(unpacker.texts.iter().filter_map(|text| Font::of(text)));
+    fonts.sort();
+    fonts.dedup();
+    let mut printed = vec![strings(file).concat()];
+    for text in std::mem::take(&mut unpacker.texts) {
+        let strings = strings(&text);
+        // Which font prints which string isn't looked up, so each is tried on all.
+        for font in fonts.iter().filter(|_| draws_text(&text)) {
+            unpacker.spend(strings.iter().map(|it| it.len() / 2).sum())?;
+            printed.push(font.read(&strings));
+        }
+        printed.extend([strings.concat(), text]);
+    }
+    Ok(printed)
 }
 
-fn unpack(text: &[u8], layers: u8, room: &mut usize, texts: &mut Vec<Vec<u8>>) -> Result<()> {
-    texts.push(strings(text));
-    let mut at = 0;
-    while layers > 0 && at < text.len() {
-        let (before, rest) = text.split_at(at);
-        let (inner, len) = if starts_zlib(rest) && !is_picture(before) {
-            inflated(rest, *room + 1)
-        } else if starts_stream(before) && !is_picture(before) {
-            from_ascii85(rest)
-        } else {
-            (Vec::new(), 1)
-        };
-        at += len.max(1);
-        if !inner.is_empty() {
-            *room = room.checked_sub(inner.len()).ok_or_else(|| {
-                let limit = MOST_UNPACKED >> 20;
-                Kind::TooLarge.error(format!(
-                    "the document unpacks to over {limit} MiB, too much to search for your login"
-                ))
-            })?;
-            unpack(&inner, layers - 1, room, texts)?;
-            texts.push(inner);
+struct Unpacker {
+    /// How many more bytes may be decoded. What is read in vain counts too, which bounds the time.
+    room: usize,
+    texts: Vec<Vec<u8>>,
+    /// Why some part can't be searched.
+    obstacle: Option<&'static str>,
+}
+
+/// What became of a zlib stream.
+struct Inflated {
+    plain: Vec<u8>,
+    /// How many of its bytes were read.
+    len: usize,
+    has_ended: bool,
+    /// Whether its checksum follows, so that it is no other bytes' chance.
+    is_certain: bool,
+}
+
+impl Unpacker {
+    fn unpack(&mut self, text: &[u8], layers: u8) -> Result<()> {
+        if is_encrypted(text) {
+            self.obstacle = Some("is encrypted");
+        }
+        let mut at = 0;
+        while at < text.len() {
+            let (before, rest) = text.split_at(at);
+            let (inner, len) = match dictionary(before, rest) {
+                Some(dictionary) if is_picture(dictionary) => (Vec::new(), 1),
+                Some(dictionary) => self.decode(dictionary, rest)?,
+                None if starts_zlib(rest) && !before.ends_with(b"IDAT") => {
+                    let Inflated { plain, len, is_certain, .. } = self.inflate(rest)?;
+                    (plain, if is_certain { len } else { 1 })
+                }
+                None => (Vec::new(), 1),
+            };
+            at += len;
+            if !inner.is_empty() {
+                if layers > 1 {
+                    self.unpack(&inner, layers - 1)?;
+                }
+                self.texts.push(inner);
+            }
+        }
+        Ok(())
+    }
+
+    /// The stream that `rest` starts with, and how many bytes can have nothing else.
+    fn decode(&mut self, dictionary: &[u8], rest: &[u8]) -> Result<(Vec<u8>, usize)> {
+        let data = &rest[..memmem::find(rest, b"endstream").unwrap_or(rest.len())];
+        self.spend(data.len())?;
+        let has = |name: &[u8]| memmem::find(dictionary, name).is_some();
+        // A thumbnail's pixels and a table of objects have a predictor too, and no text.
+        if has(b"/Predictor") && !has(b"/Width") && !has(b"/XRef") {
+            self.obstacle.get_or_insert("has a stream with a predictor");
+        }
+        let (mut plain, mut skipped) = (data.to_vec(), 1);
+        for (step, filter) in filters(dictionary, data).into_iter().enumerate() {
+            plain = match filter {
+                _ if plain.trim_ascii().is_empty() => break,
+                b"FlateDecode" | b"Fl" => {
+                    // A stored block may have the word that ends a stream.
+                    let inflated = self.inflate(if step == 0 { rest } else { &plain })?;
+                    if !inflated.has_ended && inflated.len < plain.trim_ascii_end().len() {
+                        self.obstacle.get_or_insert("has a damaged stream");
+                    }
+                    skipped = if step == 0 && inflated.is_certain { inflated.len } else { skipped };
+                    inflated.plain
+                }
+                b"ASCII85Decode" | b"A85" => from_ascii85(&plain),
+                b"ASCIIHexDecode" | b"AHx" => strings(&[b"<", &plain[..], b">"].concat()).concat(),
+                _ => {
+                    self.obstacle.get_or_insert("has a stream in a rare encoding, such as LZW");
+                    break;
+                }
+            };
+        }
+        Ok((plain, skipped))
+    }
+
+    /// The zlib stream that `text` starts with. Readers print a stream that is cut or has a wrong checksum, so those
+    /// count too.
+    fn inflate(&mut self, text: &[u8]) -> Result<Inflated> {
+        const HEADER: usize = 2;
+        let mut decoder = Decompress::new(false);
+        let mut plain = Vec::new();
+        loop {
+            let mut chunk = [0; 4096];
+            let rest = text.get(HEADER + decoder.total_in() as usize..).unwrap_or_default();
+            let status = decoder.decompress(rest, &mut chunk, FlushDecompress::None);
+            let (len, new) =
+                (HEADER + decoder.total_in() as usize, decoder.total_out() as usize - plain.len());
+            self.spend(new)?;
+            plain.extend(&chunk[..new]);
+            let has_ended = matches!(status, Ok(Status::StreamEnd));
+            if has_ended || status.is_err() || new == 0 {
+                self.spend(len.saturating_sub(plain.len()))?;
+                let sum = || adler2::adler32_slice(&plain).to_be_bytes();
+                let is_certain = has_ended && text[len..].starts_with(&sum());
+                return Ok(Inflated { plain, len, has_ended, is_certain });
+            }
         }
     }
-    Ok(())
+
+    fn spend(&mut self, bytes: usize) -> Result<()> {
+        self.room = self.room.checked_sub(bytes).ok_or_else(too_large)?;
+        Ok(())
+    }
+}
+
+fn too_large() -> Error {
+    let limit = MOST_UNPACKED >> 20;
+    Kind::TooLarge
+        .error(format!("the document unpacks to over {limit} MiB, too much to search for your login"))
 }
 
 /// Whether `text` starts with a header of RFC 1950 that names no dictionary.
@@ -56,48 +171,64 @@ fn starts_zlib(text: &[u8]) -> bool {
     header.is_some_and(|header| header & 0x8f20 == 0x0800 && header % 31 == 0)
 }
 
-fn starts_stream(before: &[u8]) -> bool {
-    before.ends_with(b"stream\n") || before.ends_with(b"stream\r\n")
+/// Whether a trailer in `text` has the key `Encrypt`, with a reference or a dictionary.
+fn is_encrypted(text: &[u8]) -> bool {
+    const KEY: &[u8] = b"/Encrypt";
+    memmem::find_iter(text, KEY).any(|at| {
+        let value = text[at + KEY.len()..].trim_ascii_start();
+        value.starts_with(b"<<") || value.first().is_some_and(u8::is_ascii_digit)
+    })
 }
 
-/// Whether pixels follow `before`, in a PNG or a PDF. They are large, and no search could read a text in them.
-fn is_picture(before: &[u8]) -> bool {
-    let near = &before[before.len().saturating_sub(DICTIONARY)..];
-    let dictionary = memmem::rfind(near, b"obj").map(|start| squeezed(&near[start..]));
-    before.ends_with(b"IDAT") || dictionary.is_some_and(|it| memmem::find(&it, b"SubtypeImage").is_some())
+/// The dictionary at the end of `before`, if its stream's data starts with `rest`.
+fn dictionary<'t>(before: &'t [u8], rest: &[u8]) -> Option<&'t [u8]> {
+    let has_line_ended = before.ends_with(b"\n") || (before.ends_with(b"\r") && !rest.starts_with(b"\n"));
+    let near = has_line_ended.then(|| &before[before.len().saturating_sub(DICTIONARY)..])?;
+    let line = near.strip_suffix(b"\r\n").unwrap_or(&near[..near.len() - 1]);
+    let line = &line[..line.len() - line.iter().rev().take_while(|&&it| it == b' ').count()];
+    let near = line.strip_suffix(b"stream").filter(|it| !it.ends_with(b"end"))?;
+    let near = &near[memmem::rfind(near, b"obj").unwrap_or(0)..];
+    memmem::find(near, b">>").map(|_| near)
 }
 
-/// The zlib stream that `text` starts with, or at least `most` bytes of it, and its length if it is whole. Readers print
-/// a stream that is cut or has a wrong checksum, so those count too.
-fn inflated(text: &[u8], most: usize) -> (Vec<u8>, usize) {
-    const HEADER: usize = 2;
-    let mut decoder = Decompress::new(false);
-    let mut plain = Vec::new();
-    loop {
-        let mut chunk = [0; 4096];
-        let rest = &text[HEADER + decoder.total_in() as usize..];
-        let status = decoder.decompress(rest, &mut chunk, FlushDecompress::None);
-        let len = decoder.total_out() as usize - plain.len();
-        plain.extend(&chunk[..len]);
-        match status {
-            Ok(Status::StreamEnd) => return (plain, HEADER + decoder.total_in() as usize),
-            Ok(_) if len > 0 && plain.len() < most => {}
-            _ => return (plain, 0),
-        }
-    }
+/// The names of a stream's filters, in order. If its `dictionary` names none itself, its `data` may tell.
+fn filters<'d>(dictionary: &'d [u8], data: &[u8]) -> Vec<&'d [u8]> {
+    const KEY: &[u8] = b"/Filter";
+    let value = memmem::rfind(dictionary, KEY).map(|at| dictionary[at + KEY.len()..].trim_ascii_start());
+    let (names, most) = match value.and_then(<[u8]>::split_first) {
+        Some((b'/', _)) => (value.unwrap_or_default(), 1),
+        Some((b'[', list)) => (&list[..memchr::memchr(b']', list).unwrap_or(list.len())], usize::MAX),
+        _ if starts_zlib(data) => return vec![b"FlateDecode"],
+        _ if data.trim_ascii_end().ends_with(b"~>") => return vec![b"ASCII85Decode"],
+        // Another object has the name.
+        Some((b'0'..=b'9', _)) => return vec![b""],
+        _ => return Vec::new(),
+    };
+    let name = |text: &'d [u8]| &text[..text.iter().take_while(|it| it.is_ascii_alphanumeric()).count()];
+    names.split(|&it| it == b'/').skip(1).take(most).map(name).collect()
 }
 
-/// What `text` starts with in ASCII85, if `~` ends that, and the length of its spelling.
-fn from_ascii85(text: &[u8]) -> (Vec<u8>, usize) {
-    let is_spelling = |byte: &&u8| matches!(byte, b'!'..=b'u' | b'z') || byte.is_ascii_whitespace();
-    let len = text.iter().take_while(is_spelling).count();
-    if text.get(len) != Some(&b'~') {
-        // Its last byte may start a zlib stream.
-        return (Vec::new(), len.saturating_sub(2));
-    }
-    let digits = text[..len].iter().flat_map(|byte| match byte {
+/// Whether pixels follow this `dictionary`. They are large, and no search could read a text in them.
+fn is_picture(dictionary: &[u8]) -> bool {
+    let letters = squeezed(dictionary);
+    let has = |word: &[u8]| memmem::find(&letters, word).is_some();
+    has(b"SubtypeImage") || CODECS.into_iter().any(has)
+}
+
+/// Whether `text` may be a page's operators, and is no font's program or other binary.
+fn draws_text(text: &[u8]) -> bool {
+    let is_plain = text.iter().take(8).all(|it| it.is_ascii_graphic() || it.is_ascii_whitespace());
+    is_plain && memmem::find(text, b"BT").is_some()
+}
+
+/// What `text` spells in ASCII85, as far as its `~`.
+fn from_ascii85(text: &[u8]) -> Vec<u8> {
+    let text = text.trim_ascii_start();
+    let spelling = text.strip_prefix(b"<~").unwrap_or(text).iter().take_while(|&&byte| byte != b'~');
+    let digits = spelling.flat_map(|byte| match byte {
         b'z' => &b"!!!!!"[..],
-        _ => std::slice::from_ref(byte).trim_ascii(),
+        b'!'..=b'u' => std::slice::from_ref(byte),
+        _ => &[],
     });
     let digits = Vec::from_iter(digits.map(|byte| u32::from(byte - b'!')));
     let bytes = digits.chunks(5).flat_map(|group| {
@@ -105,38 +236,5 @@ fn from_ascii85(text: &[u8]) -> (Vec<u8>, usize) {
         let value = padded.fold(0, |value: u32, digit| value.wrapping_mul(85).wrapping_add(digit));
         value.to_be_bytes().into_iter().take(group.len() - 1)
     });
-    (bytes.collect(), len)
-}
-
-/// The strings of a PDF's `text`, without what stands between them. A printed word is often cut into several, as in
-/// `[(se)-20(ss)<696f6e>]`.
-fn strings(text: &[u8]) -> Vec<u8> {
-    let mut joined = Vec::new();
-    for part in text.split_inclusive(|byte| b")>".contains(byte)) {
-        let inside = |open: u8| memchr::memrchr(open, part).map(|at| &part[at + 1..part.len() - 1]);
-        match part.last() {
-            Some(b')') => joined.extend(without_octal(inside(b'(').unwrap_or_default())),
-            Some(b'>') => {
-                joined.extend(hex::decode(&*squeezed(inside(b'<').unwrap_or_default())).unwrap_or_default())
-            }
-            _ => {}
-        }
-    }
-    joined
-}
-
-/// A PDF's string without escapes such as `\055`.
-fn without_octal(mut string: &[u8]) -> Vec<u8> {
-    let mut plain = Vec::new();
-    loop {
-        let (byte, rest) = match string {
-            [b'\\', high @ b'0'..=b'3', middle @ b'0'..=b'7', low @ b'0'..=b'7', rest @ ..] => {
-                ((high & 7) << 6 | (middle & 7) << 3 | low & 7, rest)
-            }
-            [byte, rest @ ..] => (*byte, rest),
-            [] => return plain,
-        };
-        plain.push(byte);
-        string = rest;
-    }
+    bytes.collect()
 }

@@ -13,7 +13,7 @@ use blindnotary_template::shape::{Secrets, Veiled};
 use zeroize::Zeroizing;
 
 use super::{
-    search::{Search, squeezed},
+    search::{Forms, Search, squeezed},
     sent::{Cover, Sent, refusal, search_for},
 };
 use crate::error::Error;
@@ -96,7 +96,7 @@ impl Secrets for Locator {
 
 /// Whether `text` has all of `value`, in any spelling that would be veiled.
 pub(crate) fn may_spell(text: &[u8], value: &[u8]) -> bool {
-    !Search::new([(value, true)].into_iter()).find(text).is_empty()
+    !Search::new([(value, Forms::Disguised)].into_iter()).find(text).is_empty()
 }
 
 /// Whether `bytes` lie in one string of JSON or one text of markup.

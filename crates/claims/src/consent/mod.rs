@@ -9,6 +9,8 @@ pub(crate) mod files;
 pub(crate) mod locate;
 mod multipart;
 pub(crate) mod packed;
+mod printed;
+mod redact;
 pub(crate) mod search;
 pub(crate) mod sent;
 
@@ -17,6 +19,7 @@ use std::{collections::BTreeSet, fmt};
 pub use class::{Class, decoded};
 pub use codes::CODE_LEN;
 pub(crate) use codes::has_code_in_source;
+pub use redact::without_secrets;
 pub use sent::{SentValues, Settings};
 use serde::Serialize;
 

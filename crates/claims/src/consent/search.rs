@@ -11,8 +11,11 @@ use std::{
 use aho_corasick::{BuildError, Input, Match, automaton::Automaton, nfa::noncontiguous::NFA};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_template::shape::Veiled;
+use md5::Md5;
 use memchr::memmem;
 use percent_encoding::percent_decode;
+use sha1::Sha1;
+use sha2::Digest;
 use zeroize::Zeroizing;
 
 use super::codes::CODE_LEN;
@@ -25,6 +28,10 @@ const LEAST_ENCODED: usize = 6;
 const LEAST_WORD: usize = 4;
 /// How often a text may have been escaped, and still be searched.
 const LAYERS: u8 = 2;
+/// The longest secret that is looked for when it is encoded twice. The codes in a longer one are secrets of their own.
+const MOST_TWICE: usize = 512;
+/// The bytes of a hash's start, by which it is known if the rest is cut off.
+const HASH_START: usize = 6;
 /// The bytes of each needle that are looked for first.
 const START: usize = size_of::<u128>();
 
@@ -37,6 +44,16 @@ static ASCII_LETTERS: LazyLock<ByteFlags> =
     LazyLock::new(|| from_fn(|byte| (byte as u8).is_ascii_alphanumeric()));
 /// Those, and every byte beyond ASCII.
 static LETTERS: LazyLock<ByteFlags> = LazyLock::new(|| from_fn(|byte| byte >= 128 || ASCII_LETTERS[byte]));
+
+/// The forms in which a value is looked for, besides those that escape or space it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Forms {
+    Plain,
+    /// Its hex and Base64.
+    Encoded,
+    /// Those, either of them once more, and its usual hashes.
+    Disguised,
+}
 
 /// A search for several secrets, each known by its position among them.
 pub(crate) struct Search {
@@ -60,12 +77,16 @@ struct Needles {
 }
 
 impl Search {
-    /// With each secret comes whether to look for its hex and Base64 too.
-    pub fn new<'s>(secrets: impl Iterator<Item = (&'s [u8], bool)>) -> Self {
+    pub fn new<'s>(secrets: impl Iterator<Item = (&'s [u8], Forms)>) -> Self {
         let (mut anywhere, mut words, mut wholes) = (Vec::new(), Vec::new(), Vec::new());
-        for (owner, (secret, may_be_encoded)) in secrets.enumerate() {
+        for (owner, (secret, forms)) in secrets.enumerate() {
             let mut plain = spellings(secret);
-            if may_be_encoded {
+            if forms == Forms::Disguised {
+                let disguised = plain.iter().flat_map(|it| hashes(it).chain(twice_encoded(it)));
+                let letters = disguised.map(|it| squeezed(&it)).filter(|it| it.len() >= LEAST_ANYWHERE);
+                anywhere.extend(letters.map(|it| (owner, it)));
+            }
+            if forms != Forms::Plain {
                 plain.extend(decodings(secret).filter(|_| secret.len() >= CODE_LEN));
                 let encoded = plain.iter().flat_map(|it| encodings(it)).map(|it| squeezed(&it));
                 anywhere.extend(encoded.filter(|it| it.len() >= LEAST_ENCODED).map(|it| (owner, it)));
@@ -300,6 +321,40 @@ fn encodings(secret: &[u8]) -> impl Iterator<Item = Secret> {
         all.as_bytes().get(own).unwrap_or_default().to_vec()
     });
     in_base64.chain([hex::encode(secret).into_bytes()]).map(Zeroizing::new)
+}
+
+/// The [`encodings`] of each of its encodings, in both alphabets of Base64 and both cases of hex.
+fn twice_encoded(secret: &[u8]) -> impl Iterator<Item = Secret> {
+    let is_searched = (LEAST_ANYWHERE..=MOST_TWICE).contains(&secret.len());
+    let mut inner = Vec::from_iter(is_searched.then(|| encodings(secret)).into_iter().flatten());
+    let in_capitals = inner.last().map(|hex| Zeroizing::new(hex.to_ascii_uppercase()));
+    let to_standard = |&byte: &u8| memchr::memchr(byte, b"-_").map_or(byte, |at| b"+/"[at]);
+    let standard = inner.iter().filter(|it| it.contains(&b'-') || it.contains(&b'_'));
+    let standard = Vec::from_iter(standard.map(|it| Zeroizing::new(it.iter().map(to_standard).collect())));
+    inner.extend(standard.into_iter().chain(in_capitals));
+    inner.into_iter().flat_map(|it| Vec::from_iter(encodings(&it)))
+}
+
+/// Its MD5, SHA-1 and SHA-2, whole and cut, in hex and in Base64. A page has the hash of a shorter word by chance.
+fn hashes(secret: &[u8]) -> impl Iterator<Item = Secret> {
+    let all = [
+        Md5::digest(secret).to_vec(),
+        Sha1::digest(secret).to_vec(),
+        sha2::Sha256::digest(secret).to_vec(),
+        sha2::Sha384::digest(secret).to_vec(),
+        sha2::Sha512::digest(secret).to_vec(),
+    ];
+    let spelled =
+        all.map(Zeroizing::new).into_iter().filter(|_| secret.len() >= LEAST_WORD).flat_map(|hash| {
+            let base64 = |len: usize| BASE64_URL_SAFE_NO_PAD.encode(&hash[..len]);
+            [
+                hex::encode(&*hash),
+                hex::encode(&hash[..HASH_START]),
+                base64(hash.len()),
+                base64(2 * HASH_START),
+            ]
+        });
+    spelled.map(|it| it.into_bytes().into())
 }
 
 /// `text` with a space for each tag, since tags may cut a secret into pieces.

@@ -17,7 +17,7 @@ use super::{
     codes::{self, CODE_LEN},
     locate::Locator,
     packed,
-    search::{Search, decodings, squeezed},
+    search::{Forms, Search, decodings, squeezed},
 };
 use crate::{
     error::{Error, Kind, Result},
@@ -571,7 +571,12 @@ pub(super) fn refusal(secrets: &[(&Sent, &str)]) -> Error {
 }
 
 pub(crate) fn search_for(values: &[&Sent]) -> Search {
-    Search::new(values.iter().map(|sent| (&sent.value[..], !sent.is_piece)))
+    let forms = |sent: &Sent| match sent.cover {
+        _ if sent.is_piece => Forms::Plain,
+        Cover::All => Forms::Disguised,
+        Cover::Words | Cover::Nothing => Forms::Encoded,
+    };
+    Search::new(values.iter().map(|sent| (&sent.value[..], forms(sent))))
 }
 
 /// A header's value without a first word such as `Bearer`.

@@ -185,7 +185,7 @@ pub(super) fn items(
         if document.table.is_some() {
             continue;
         }
-        unpacked.extend(files::unpacked(bytes)?);
+        unpacked.extend(files::unpacked(bytes, no_secrets)?);
     }
     let mut headers = told.headers;
     for head in told.open_heads {

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, path::PathBuf};
 
 use blindnotary_client::Tokio;
-use blindnotary_proof::{Capture, Kept, MAX_FILE, Unfinished};
+use blindnotary_proof::{Kept, MAX_FILE, Unfinished};
 use serde_json::json;
 use zeroize::Zeroizing;
 
@@ -83,8 +83,8 @@ fn only_session(kept: Kept, number: NonZeroUsize) -> Result<Kept, Failure> {
         return Err(Failure::usage("--session goes with a template's capture"));
     };
     let count = all.captures.len();
-    let capture = all.captures.get(number.get() - 1).cloned();
+    let capture = all.only_session(number.get() - 1);
     let capture =
         capture.ok_or_else(|| Failure::usage(format!("the capture's last session is number {count}")))?;
-    Ok(Kept::Page(Capture { earlier: all.earlier().to_vec(), ..capture }.into()))
+    Ok(Kept::Page(capture.into()))
 }

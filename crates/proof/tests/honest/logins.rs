@@ -346,3 +346,36 @@ fn a_setting_beside_the_login_refuses_no_page() {
         assert_eq!(world.field(&world.exchange(sent, &response), "/status").unwrap(), "open");
     }
 }
+
+#[test]
+fn a_login_is_refused_when_it_is_encoded_twice_or_hashed() {
+    let world = World::new();
+    let show = |echo: &str| {
+        let page = ok("Content-Type: text/plain\r\n", format!("Your reference is {echo}.").as_bytes());
+        let capture = world.exchange(&request("/", &format!("Cookie: sid={TOKEN}")), page);
+        capture.disclose(&Disclosure { will_review: true, ..Disclosure::body() })
+    };
+    let encodings: [fn(&str) -> String; 5] = [
+        |it| hex::encode(it),
+        |it| hex::encode_upper(it),
+        |it| BASE64_STANDARD.encode(it),
+        |it| BASE64_URL_SAFE.encode(it),
+        |it| BASE64_STANDARD.encode(format!("sid={it};")),
+    ];
+    let twice = encodings.iter().flat_map(|inner| encodings.map(|outer| outer(&inner(TOKEN))));
+    // As md5sum, sha1sum, sha256sum and sha512sum print them.
+    let hashes = [
+        "b7e04d87a6aa6266f1957b1d8ef6961b",
+        "ab81121eb8d2736498fd10d2c4bf1da927d7118b",
+        "98f69344d0d9bb84cee967284a925e4b3437a5808de89a88448a38394411df4d",
+        "4d1819f7c5946018d0baae17a87a7255001bdcbb3ada6f476bdecf8a1ce485ba599b17574c56ae0786c55f085db7aff39de43087c2523ee7be370d6e7b219f6b",
+    ];
+    let spelled = hashes.iter().flat_map(|hash| {
+        let in_base64 = BASE64_STANDARD.encode(hex::decode(hash).unwrap());
+        [hash.to_uppercase(), hash[..12].to_owned(), in_base64]
+    });
+    for echo in twice.chain(spelled) {
+        refused(show(&echo), Kind::Credential, "--show-credential sid");
+    }
+    show(&String::from_iter(hashes[2].chars().rev())).unwrap();
+}

@@ -264,10 +264,86 @@ fn a_setting_in_a_cookie_refuses_no_document_and_a_login_does() {
     assert!(problem(TOKEN, "k3X9v7m2Qa4").contains("show the value of the hole c"));
 }
 
+const SHOWN: &str = "show the value of the hole token";
+
+/// What ends one stream and starts the next, which has this `dictionary`.
+fn then(dictionary: &str) -> Vec<u8> {
+    format!("\nendstream endobj\n5 0 obj<<{dictionary}>>stream\n").into_bytes()
+}
+
+#[test]
+fn no_bytes_that_look_like_a_stream_hide_the_next() {
+    let printed = |text: &str| deflated(format!("BT (Session {text}) Tj ET ").repeat(3).as_bytes());
+    // A stored block with no checksum, whose length takes in the start of the real stream.
+    let next = then("/Filter/FlateDecode");
+    let len = next.len() as u8 + 9;
+    let false_start = [b'(', b'S', 1, len, 0, !len, 0xff];
+    for (text, problem) in [(TOKEN, SHOWN), ("none", "")] {
+        let found = problem_with_stream("", &[b" ", &false_start[..], &next, &printed(text)].concat());
+        assert!(found.contains(problem) && found.is_empty() == problem.is_empty(), "{found}");
+    }
+    // Every letter up to the second stream's end is a digit of ASCII85.
+    let in_ascii85 = br##"Garg^;:(-A2Qd=m/9<Sm%5B@%Yp^,<c#_H8#g#t`%06Hm*=3b~>"##;
+    for start in ["q", "q Q", "q Q q", "q Q q Q", "q Q q Q q"] {
+        let streams = [start.as_bytes(), &then("/Filter[/ASCII85Decode/FlateDecode]"), in_ascii85].concat();
+        assert!(problem_with_stream("", &streams).contains(SHOWN), "{start}");
+    }
+    let in_hex = hex::encode(printed(TOKEN)) + ">";
+    assert!(problem_with_stream("/Filter [/ASCIIHexDecode /FlateDecode]", in_hex.as_bytes()).contains(SHOWN));
+}
+
+#[test]
+fn a_document_that_cannot_be_searched_is_refused_unless_the_borrower_vouches() {
+    let packed = deflated(b"BT (Statement) Tj ET");
+    for (dictionary, stream) in [
+        ("/Filter/LZWDecode", &b"\x80\x0b\x60\x50"[..]),
+        ("/Filter[/ASCII85Decode/RunLengthDecode]", b"87cURD~>"),
+        ("/Filter 7 0 R", b"\x80\x0b\x60\x50"),
+        ("/Filter/FlateDecode", b"\x78\x9c\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"),
+        ("/Filter/FlateDecode/DecodeParms<</Predictor 12/Columns 4>>", &packed),
+        ("/Type/XRef/Encrypt 9 0 R", b""),
+    ] {
+        let problem = problem_with_stream(dictionary, stream);
+        assert!(problem.contains("can't be searched"), "{dictionary}: {problem}");
+    }
+    for (dictionary, stream) in [
+        ("/Filter/FlateDecode", &b""[..]),
+        ("/Filter/FlateDecode", &packed[..packed.len() - 6]),
+        ("/Type/XRef/Filter/FlateDecode/DecodeParms<</Predictor 12/Columns 4>>", &packed),
+        ("/Filter/DCTDecode", b"\xff\xd8\xff"),
+        ("/Subtype/Image/Filter/LZWDecode", b"\x80\x0b\x60\x50"),
+    ] {
+        assert_eq!(problem_with_stream(dictionary, stream), "", "{dictionary}");
+    }
+    let mut loan = Loan::new(&template());
+    loan.only(&file(&PDF.replace("/ID", "/Encrypt 9 0 R /ID")));
+    assert_eq!(loan.proof().unwrap_err().kind, Kind::Credential);
+    loan.disclose(&Choices { show_credentials: vec!["document".into()], ..reviewed() }).unwrap();
+}
+
+#[test]
+fn a_login_in_a_fonts_own_codes_is_found_by_the_fonts_table() {
+    let wide = |text: &str| String::from_iter(text.bytes().map(|byte| format!("{:04X}", byte - 29)));
+    let narrow = |text: &str| String::from_iter(text.bytes().map(|byte| format!("\\{:o}", 127 - byte)));
+    let each = String::from_iter((32..127).map(|byte| format!("<{:02X}> <{byte:04X}>\n", 127 - byte)));
+    let listed = String::from_iter((32..127).map(|byte| format!("<{byte:04X}> ")));
+    for (text, is_login) in [(TOKEN, true), ("Statement of Ann Lee", false)] {
+        for (table, string) in [
+            ("1 beginbfrange <0003> <0061> <0020> endbfrange".to_owned(), format!("<{}>", wide(text))),
+            (format!("1 beginbfrange <0003> <0061> [{listed}] endbfrange"), format!("<{}>", wide(text))),
+            (format!("95 beginbfchar\n{each}endbfchar"), format!("({})", narrow(text))),
+        ] {
+            let page = deflated(format!("BT (odd) Tj {string} Tj ET").as_bytes());
+            let problem = problem_with_stream("", &[&page[..], &then(""), table.as_bytes()].concat());
+            assert_eq!((problem.contains(SHOWN), problem.is_empty()), (is_login, !is_login), "{table}");
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "the proof shows the login")]
-fn known_issue_a_login_in_a_fonts_own_codes_is_shown() {
+fn known_issue_a_login_in_a_font_without_a_table_is_shown() {
     let glyphs = String::from_iter(TOKEN.bytes().map(|byte| format!("{:04X}", byte - 29)));
-    let stream = format!("1 beginbfrange <0003> <0061> <0020> endbfrange BT <{glyphs}> Tj ET");
+    let stream = format!("BT <{glyphs}> Tj ET");
     assert_ne!(problem_with_stream("", stream.as_bytes()), "", "the proof shows the login");
 }

@@ -246,12 +246,43 @@ fn two_holes_for_one_login_do_not_make_it_the_pages_own() {
 }
 
 #[test]
-#[should_panic(expected = "the proof has the login")]
-fn known_issue_a_login_that_the_bank_encodes_twice_is_shown() {
+fn a_login_that_the_bank_encodes_twice_is_not_shown() {
     let mut loan = Loan::new(&funds());
     let mut is_proved = |name: String| loan.only(&page(&FUNDED.replace("Archer", &name))).proof().is_ok();
     assert!(!is_proved(hex::encode(TOKEN)));
     assert!(!is_proved(hex::encode(hex::encode(TOKEN))), "the proof has the login");
+    assert!(is_proved(hex::encode(hex::encode("Another text of a page"))));
+}
+
+#[test]
+fn one_sessions_page_shows_no_login_of_another() {
+    const RENEWED: &str = "Vb8Nq2Lx7Hs4Kd9Wm3Tz";
+    let slots = json!({"of": "{owner}", "echo": "{any}"});
+    let mut first = request("/me", slots.clone());
+    first["headers"] = json!({});
+    let requests = [first, request("/a", slots.clone()), request("/b", slots)];
+    let fields = json!({"owner": {"type": "id", "pattern": "[0-9]+"}});
+    let template = json!({"version": 3, "link": "owner", "requests": requests, "fields": fields});
+    for (echo, is_login) in [(TOKEN, true), (RENEWED, true), ("Pw5Rt8Yc2Mj6Gf9Ln4Qs", false)] {
+        let body = json!({"of": 17, "echo": echo}).to_string();
+        let later = page(&body) + &page_with(&format!("Set-Cookie: sid={RENEWED}\r\n"), &body);
+        let all = Loan::new(&template).fetch(&[0], &page(&body)).fetch(&[1, 2], &later).capture();
+        // The same, if the later session's attestation never came.
+        let recorded = |(at, it): (usize, &Capture)| crate::Recorded {
+            group: all.groups[at].clone(),
+            recording: it.recording.clone(),
+            attestation: (at == 0).then(|| it.attestation.clone()),
+        };
+        let sessions = all.captures.iter().enumerate().map(recorded).collect();
+        let unfinished =
+            crate::Unfinished { template: Some(all.template.clone()), earlier: Vec::new(), sessions };
+        let Some(Kept::Template(attested)) = unfinished.attested() else { panic!("another kind") };
+        for capture in [&all, &attested] {
+            let whole = crate::Disclosure { will_review: true, ..crate::Disclosure::body() };
+            let refusal = capture.only_session(0).unwrap().disclose(&whole).err();
+            assert_eq!(refusal.map(|it| it.kind), is_login.then_some(Kind::Credential), "{echo}");
+        }
+    }
 }
 
 #[test]
