@@ -79,7 +79,7 @@ for (const brand of BRANDS) {
           config: demo.read("client.toml"),
           ...demo.atOneNotary,
           relay: demo.relay,
-          allow: ["harbor.test", "reads"],
+          allow: ["harbor.test", `GET harbor.test/api/accounts?size=${size}`],
           willReview: true,
         },
         session,

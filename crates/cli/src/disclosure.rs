@@ -46,7 +46,7 @@ pub struct Flags {
     /// If several accounts fit a template, take number N, from 1. FIELD is a field of their rows [default: the first that serves]
     #[arg(long, value_name = "FIELD=N", value_parser = pick)]
     pick: Vec<(String, usize)>,
-    /// Let a template send your values to this host and those under it, or make this request, as in 'GET bank.example/me?all=1'. `reads` allows every GET, and `repeats` lets a POST be sent again
+    /// Let a template send your values to this host and those under it, or make this request, as in 'POST bank.example/me?all=1'. `reads` allows each GET without arguments of the template's own, and `repeats` lets a POST be sent again [default: ask about requests at a terminal]
     #[arg(long, value_name = "HOST or REQUEST")]
     allow: Vec<String>,
     /// Also print each session's id, and all that needs consent in the template's own terms
@@ -108,8 +108,7 @@ impl Flags {
         let dates = typed.filter(|value| humantime::parse_rfc3339(&format!("{value}T00:00:00Z")).is_ok());
         let agree = Vec::from_iter(self.agree.iter().cloned().chain(dates.map(str::to_owned)));
         let Err(refusal) = view.check_consent(&agree) else { return Ok(()) };
-        let can_ask = io::stdin().is_terminal() && io::stderr().is_terminal();
-        if self.will_review || (can_ask && asks(output, view, &agree)) { Ok(()) } else { Err(refusal) }
+        if self.will_review || (can_ask() && asks(output, view, &agree)) { Ok(()) } else { Err(refusal) }
     }
 
     /// Shows the borrower what a lender will see in a proof of `proof_len` bytes.
@@ -136,7 +135,16 @@ impl Flags {
 fn asks(output: &Output, view: &Contents, agree: &[String]) -> bool {
     output.note("The proof would show these only with your consent:");
     view.unagreed(agree).iter().for_each(|item| output.note(format_args!("  - {item}")));
-    output.note("Write the proof? [y/N]");
+    says_yes(output, "Write the proof?")
+}
+
+/// Whether a person is there to answer.
+pub fn can_ask() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
+}
+
+pub fn says_yes(output: &Output, question: &str) -> bool {
+    output.note(format_args!("{question} [y/N]"));
     let mut answer = String::new();
     io::stdin().read_line(&mut answer).is_ok() && ["y", "yes"].contains(&&*answer.trim().to_lowercase())
 }

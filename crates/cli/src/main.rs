@@ -7,6 +7,7 @@ mod curl;
 mod deploy;
 mod disclosure;
 mod expected;
+mod expiry;
 mod failure;
 mod files;
 mod heap;

@@ -11,7 +11,7 @@ use blindnotary_proof::{Recorded, shell_word};
 use parking_lot::Mutex;
 use zeroize::Zeroizing;
 
-use crate::{failure::Failure, files, memory};
+use crate::{expiry, failure::Failure, files, memory};
 
 /// Writes a `proof` that lacks consent beside its `path`, where only the borrower can read it, and says how to agree.
 /// Unlike a capture, it holds no secret that was sent.
@@ -29,8 +29,8 @@ pub fn proof(path: &Path, proof: &[u8]) -> Option<String> {
 pub struct SetAside {
     /// Where the file may go, the best first.
     folders: Vec<PathBuf>,
-    /// Whether the file may be written before anything has failed.
-    is_ahead: bool,
+    /// What takes the capture in place of any file, such as `/dev/null` or a pipe. Only if that fails is one written.
+    stream: Option<PathBuf>,
     state: Mutex<State>,
 }
 
@@ -47,8 +47,8 @@ impl SetAside {
     pub fn new(proof: &Path, keep: Option<&Path>) -> Self {
         let beside = |path: &Path| (!files::is_stream(path)).then(|| disk::parent(path).to_owned());
         let folders = [keep.and_then(beside), memory::user_state(), beside(proof)];
-        let is_ahead = !keep.is_some_and(files::is_stream);
-        Self { folders: folders.into_iter().flatten().collect(), is_ahead, state: Mutex::default() }
+        let stream = keep.filter(|it| files::is_stream(it)).map(Path::to_owned);
+        Self { folders: folders.into_iter().flatten().collect(), stream, state: Mutex::default() }
     }
 
     /// Takes in the client's latest `sessions`. If they can't be written now, a failure tries again.
@@ -56,7 +56,7 @@ impl SetAside {
         let mut state = self.state.lock();
         state.sessions = sessions.cloned();
         match sessions {
-            Some(sessions) if self.is_ahead => _ = self.write(&mut state, sessions),
+            Some(sessions) if self.stream.is_none() => _ = self.write(&mut state, sessions),
             _ => state.delete(),
         }
     }
@@ -71,7 +71,16 @@ impl SetAside {
     /// If there is anything that can't be fetched again, leaves its file in place, and has the `failure` name that.
     pub fn rescue(&self, mut failure: Failure) -> Failure {
         let mut state = self.state.lock();
-        let Some(sessions) = state.sessions.clone() else { return failure };
+        let Some(sessions) = state.sessions.clone() else {
+            return failure;
+        };
+        if self
+            .stream
+            .as_ref()
+            .is_some_and(|stream| files::write_secret(stream, &sessions.to_bytes()).is_ok())
+        {
+            return failure;
+        }
         let Some(path) = self.write(&mut state, &sessions).or_else(|| state.path.clone()) else {
             failure.message += "; its capture couldn't be written";
             return failure;
@@ -80,8 +89,10 @@ impl SetAside {
         let path = path.to_string_lossy();
         failure.message += &format!(
             "; what was fetched is kept, so `blindnotary disclose {}` can try again without sending anything. It needs \
-             -o and your flags for what the lender sees. That file holds your login, so delete it afterwards",
-            shell_word(&path)
+             -o and your flags for what the lender sees. That file holds your login, so delete it afterwards. Unless \
+             you rename it, a run after {} days leaves only its pages, which give no proof",
+            shell_word(&path),
+            expiry::DAYS
         );
         if !sessions.is_attested() {
             failure.message +=
@@ -114,6 +125,7 @@ impl SetAside {
         })?;
         if state.path.as_ref() != Some(&path) {
             state.delete();
+            expiry::begin(&path);
         }
         Some(state.path.insert(path).clone())
     }
@@ -121,6 +133,6 @@ impl SetAside {
 
 impl State {
     fn delete(&mut self) {
-        self.path.take().inspect(|path| drop(fs::remove_file(path)));
+        self.path.take().filter(|path| fs::remove_file(path).is_ok()).inspect(|path| expiry::cancel(path));
     }
 }

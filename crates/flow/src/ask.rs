@@ -139,7 +139,7 @@ impl Accepted {
 
     /// Whether all of the template's requests are GETs, which the flow may send again by itself.
     pub fn only_gets(&self) -> bool {
-        self.template.all_requests().all(|request| request.method() == "GET")
+        self.template.all_requests().all(|request| !blindnotary_client::may_act(request))
     }
 
     /// Whether a POST gets a new id or token, so that the bank can't know it for a replay.

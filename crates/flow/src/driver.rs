@@ -21,7 +21,7 @@ use crate::{
     Action, Ask, Event, Guarded, Start,
     ask::Accepted,
     gate::Gate,
-    login::choices,
+    login::approved_choices,
     machine::{Finished, Input, Machine, News, Order, Output},
     screens::review::Disclosure,
     trouble::Failure,
@@ -236,7 +236,7 @@ impl Job {
         let previewing = (flow.clone(), accepted.clone());
         let options = TemplateOptions {
             bind: accepted.ask.bind.clone(),
-            choices: Choices { picks: pick.into_iter().collect(), ..choices() },
+            choices: Choices { picks: pick.into_iter().collect(), ..approved_choices(template) },
             signal,
             preview: Some(Arc::new(move |contents| {
                 // If there is nothing to share, the finished proof says why.

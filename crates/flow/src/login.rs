@@ -2,7 +2,8 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_client::{
-    ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, Choices, check_sending, login_parts,
+    ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, Choices, check_sending, login_parts, may_act,
+    request_names,
 };
 use blindnotary_template::{
     Observed, Template, Values,
@@ -97,11 +98,18 @@ fn head_of(status: u16, headers: &[(String, String)], length: usize) -> Zeroizin
     format!("HTTP/1.1 {status} OK\r\n{lines}Content-Length: {length}\r\n\r\n").into()
 }
 
-/// Only templates that the marketplace has signed are run, and it vouches for their GETs and for `repeatable`. The
-/// borrower has approved each body of the template's own on the first screen, and the prover gets no login until
-/// they have approved each POST. The review lists all that needs consent, and nothing is shared until they press
-/// Share.
-pub(crate) fn choices() -> Choices {
+/// What the prover may do. It gets only a login without a [hindrance](Login::hindrance), and only once the borrower has
+/// agreed to each address and body on the first screen, and to each request that may act on the second.
+pub(crate) fn approved_choices(template: &Template) -> Choices {
+    let mut choices = choices();
+    choices.allow.extend(request_names(template));
+    choices
+}
+
+/// Only templates that the marketplace has signed are run, and it vouches for `repeatable`. No request is allowed by
+/// name, so one that may act must be the bank's page's own. The review lists all that needs consent, and nothing is
+/// shared until the borrower presses Share.
+fn choices() -> Choices {
     Choices {
         allow: [ALLOW_READS, ALLOW_BODIES, ALLOW_REPEATS, ALLOW_RENEWALS].map(str::to_owned).into(),
         will_review: true,
@@ -180,9 +188,8 @@ impl Login {
     /// the author vouches that a POST is harmless, so none is sent but for the proof itself.
     pub fn rehearsal(&self, template: &Template) -> Option<(usize, SeenRequest)> {
         let requests = template.requests().iter().enumerate();
-        let mut safe = requests.filter(|(_, request)| {
-            request.method() == "GET" && request.repeatable() && self.hindrance.is_none()
-        });
+        let mut safe = requests
+            .filter(|(_, request)| !may_act(request) && request.repeatable() && self.hindrance.is_none());
         safe.find_map(|(index, _)| Some((index, as_fetch(template, index, &self.values)?)))
     }
 }

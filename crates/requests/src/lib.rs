@@ -3,6 +3,7 @@
 //! Programs use `blindnotary_client`, which proves them.
 
 pub mod answers;
+pub mod approval;
 pub mod draft;
 pub mod renewal;
 pub mod secrets;

@@ -17,9 +17,13 @@ use blindnotary_proof::{
 pub(crate) use blindnotary_tls::site_of;
 use percent_encoding::percent_decode_str;
 
-use crate::renewal::is_uuid;
+use crate::{
+    approval::{arguments, is_number},
+    renewal::is_uuid,
+};
 
-/// In [`Choices::allow`], permits every request whose form says that it only reads. It lets no value go further.
+/// In [`Choices::allow`], permits every request whose form says that it only reads, unless it has arguments of the
+/// template's own and so needs [approval by name](crate::approval). It lets no value go further.
 pub const ALLOW_READS: &str = "reads";
 /// In [`Choices::allow`], permits a POST that differs from one which was seen only by numbers and dates at its
 /// [own keys](Request::own_keys). Show the borrower each such body first.
@@ -37,11 +41,8 @@ pub(super) const REQUEST_IDS: [&str; 3] = ["request-id", "x-correlation-id", "x-
 /// Fails if running `template` with `values` could send a value of the borrower's to a stranger,
 /// or act in the borrower's name. `Client::prove_template` makes this check.
 pub fn check_sending(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
-    // Each page overwrites such a hole with a text from the bank, so the value that it has now vouches for nothing.
-    let mut lasting = values.clone();
-    template.all_requests().filter_map(|it| it.cursor().or(it.each())).for_each(|name| lasting.remove(name));
-    let values = &lasting;
-    let rules = Rules { template, values, seen: values.seen().collect() };
+    let values = &lasting(template, values);
+    let rules = Rules::new(template, values);
     let is_allowed = |what: &str| choices.allow.iter().any(|allowed| allowed.eq_ignore_ascii_case(what));
     let is_action_allowed =
         |request: &Request| choices.allow.iter().any(|allowed| names_request(allowed, request));
@@ -135,11 +136,11 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
         rules.carries_value(request)
             && rules.made(index).next().is_none()
             && !is_action_allowed(request)
+            && !(continues(template, request) && is_action_allowed(template.request(request.origin())))
             && !is_body_allowed(index)
     });
-    let renewals = template.requests().iter().flat_map(Request::renewals);
-    let for_tokens = renewals.filter_map(|it| Some(&it.page.as_ref()?.request));
-    let requests = requests.map(|it| it.1).chain(for_tokens.filter(|it| !is_action_allowed(it)));
+    let requests =
+        requests.map(|it| it.1).chain(token_requests(template).filter(|it| !is_action_allowed(it)));
     let (asks, flags): (Vec<_>, Vec<_>) =
         requests.map(|it| (format!("{} {}", it.method(), it.url()), flag_for(it))).unzip();
     if !(asks.is_empty() || is_allowed(ALLOW_READS)) {
@@ -167,8 +168,32 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     Ok(())
 }
 
+/// `values` without each hole that a list's pages overwrite with a text from the bank. Its value now vouches for nothing.
+pub(super) fn lasting(template: &Template, values: &Values) -> Values {
+    let mut lasting = values.clone();
+    template.all_requests().filter_map(|it| it.cursor().or(it.each())).for_each(|name| lasting.remove(name));
+    lasting
+}
+
+/// The GET of each page that gives a new token.
+pub(super) fn token_requests(template: &Template) -> impl Iterator<Item = &Request> {
+    template.requests().iter().flat_map(Request::renewals).filter_map(|it| Some(&it.page.as_ref()?.request))
+}
+
+/// Whether `request` is for a later page of a list, and its address differs from the first page's in one number at most.
+pub(super) fn continues(template: &Template, request: &Request) -> bool {
+    let [own, first] = [request, template.request(request.origin())].map(url_of);
+    let mut new = arguments(own.target(), template);
+    let old = arguments(first.target(), template);
+    new.retain(|it| !old.contains(it));
+    let words = |url: &Url| url.path_and_query().0.replace(|it: char| it.is_ascii_digit(), "");
+    request.page() > 0
+        && (own.authority(), words(&own)) == (first.authority(), words(&first))
+        && matches!(&new[..], [] | [_] if new.iter().all(|it| is_number(it)))
+}
+
 /// One of [`REQUEST_IDS`] that `seen` has and `request` lacks.
-fn dropped_id(request: &Request, seen: &Observed<'_>) -> Option<&'static str> {
+pub(super) fn dropped_id(request: &Request, seen: &Observed<'_>) -> Option<&'static str> {
     let has = |id: &str| request.parts().any(|it| it.to_ascii_lowercase().starts_with(&format!("{id}: ")));
     REQUEST_IDS.into_iter().find(|id| seen.header(id).next().is_some() && !has(id))
 }
@@ -188,7 +213,7 @@ pub fn may_repeat(request: &Request, choices: &Choices) -> bool {
 /// Takes away each value that was seen in use and that a response of the template gives anew, since it may be a
 /// token that is good for one request. Call it once [`check_sending`] has passed.
 pub fn drop_spent_tokens(template: &Template, values: &mut Values) {
-    let rules = Rules { template, values, seen: values.seen().collect() };
+    let rules = Rules::new(template, values);
     let names = template.holes().iter().filter(|hole| !hole.shown).map(|hole| hole.name.as_str());
     for name in Vec::from_iter(names.filter(|name| rules.may_be_renewed(name))) {
         let mut without = values.clone();
@@ -209,7 +234,7 @@ fn allowed_hosts(choices: &Choices) -> impl Iterator<Item = &str> {
     })
 }
 
-fn url_of(request: &Request) -> Url {
+pub(super) fn url_of(request: &Request) -> Url {
     request.url().parse().expect("a template's URL has been parsed once")
 }
 
@@ -220,12 +245,12 @@ fn covers(name: &str, host: &str) -> bool {
 }
 
 /// A request as the borrower names it to allow it. The query is part of that, since it can change what a request does.
-fn action_of(request: &Request) -> String {
+pub(super) fn action_of(request: &Request) -> String {
     format!("{} {}{}", request.method(), request.host(), url_of(request).target())
 }
 
 /// Whether `allowed` is the [name](action_of) of `request`. Case matters only in the path and the query.
-fn names_request(allowed: &str, request: &Request) -> bool {
+pub(super) fn names_request(allowed: &str, request: &Request) -> bool {
     let server = allowed.strip_suffix(url_of(request).target());
     let words = server.and_then(|it| it.split_once(' '));
     words.is_some_and(|(method, server)| {
@@ -287,13 +312,17 @@ pub(super) fn names_action<'v>(part: &str, value_of: impl Fn(&str) -> Option<&'v
     names_method || has_mutation || escapes("\\u00") || escapes("%u00")
 }
 
-struct Rules<'a> {
-    template: &'a Template,
-    values: &'a Values,
-    seen: Vec<Observed<'a>>,
+pub(super) struct Rules<'a> {
+    pub template: &'a Template,
+    pub values: &'a Values,
+    pub seen: Vec<Observed<'a>>,
 }
 
-impl Rules<'_> {
+impl<'a> Rules<'a> {
+    pub fn new(template: &'a Template, values: &'a Values) -> Self {
+        Self { template, values, seen: values.seen().collect() }
+    }
+
     /// The requests that were seen going to the host and port of `request`. A cookie for a whole domain is saved for each
     /// of its tenants, so it doesn't count at a host that the lender chose unless the borrower has been there.
     fn seen_to(&self, request: &Request) -> impl Iterator<Item = &Observed<'_>> {
@@ -305,7 +334,7 @@ impl Rules<'_> {
     }
 
     /// The seen requests that have the method, path and body of request `index`, with the values in each.
-    fn matching(&self, index: usize) -> impl Iterator<Item = (&Observed<'_>, Values)> {
+    pub fn matching(&self, index: usize) -> impl Iterator<Item = (&Observed<'_>, Values)> {
         self.seen.iter().filter_map(move |seen| {
             let mut found = Values::default();
             self.template.take(index, seen, &mut found).then_some((seen, found))
@@ -339,7 +368,7 @@ impl Rules<'_> {
     }
 
     /// Whether a request holds anything but the template's own text.
-    fn carries_value(&self, request: &Request) -> bool {
+    pub fn carries_value(&self, request: &Request) -> bool {
         request.holes().next().is_some() || self.optional_cookies(request).next().is_some()
     }
 
@@ -425,8 +454,14 @@ impl Rules<'_> {
         stays_home && !is_customer && self.values.get(name).is_some_and(|value| self.values.was_seen(value))
     }
 
-    /// Whether the form of request `index` says that it changes nothing.
+    /// Whether request `index` may be taken to change nothing. Where real requests can be seen, a POST has to be one.
     fn only_reads(&self, index: usize) -> bool {
+        self.has_form_of_read(index)
+            && (self.template.request(index).method() != "POST" || self.seen.is_empty())
+    }
+
+    /// Whether the form of request `index` says that it changes nothing.
+    pub fn has_form_of_read(&self, index: usize) -> bool {
         let request = self.template.request(index);
         let url = url_of(request);
         let (path, query) = url.path_and_query();
@@ -435,8 +470,7 @@ impl Rules<'_> {
             && path.ends_with("/graphql")
             && !path.contains([';', '%'])
             && !path.contains("..");
-        // Where real requests can be seen, nothing has to be inferred.
-        let is_query = is_graphql && query.is_none() && request.is_graphql_query() && self.seen.is_empty();
+        let is_query = is_graphql && query.is_none() && request.is_graphql_query();
         !self.acts(request) && (is_get || is_query) && request.renewals().is_empty()
     }
 
@@ -449,13 +483,13 @@ impl Rules<'_> {
     }
 
     /// The places, among those seen, of that very request. A query, a header or a cookie can change what one does, too.
-    fn made(&self, index: usize) -> impl Iterator<Item = usize> {
+    pub fn made(&self, index: usize) -> impl Iterator<Item = usize> {
         let is_copy = self.template.request(index).own_keys().is_empty();
         (0..self.seen.len()).filter(move |&at| is_copy && self.is_same(index, &self.seen[at], self.values))
     }
 
     /// Whether request `index` is one that was seen, but for figures at its own keys.
-    fn varies_made(&self, index: usize) -> bool {
+    pub fn varies_made(&self, index: usize) -> bool {
         self.made_but_for_figures(index).next().is_some()
     }
 

@@ -17,6 +17,7 @@ use serde::Serialize;
 
 use crate::{
     answers::{ends_before, objections},
+    approval::check_tried,
     renewal::renew,
     sending::{drop_spent_tokens, may_repeat},
     values,
@@ -217,6 +218,7 @@ pub async fn try_template<P: Platform>(
 ) -> Result<(Trial, Vec<TriedRequest>), Error> {
     template.check_usable_at(platform.wall_clock().as_millis() as u64).map_err(Error::usage)?;
     values::check(template, &values, choices)?;
+    check_tried(template, &values, choices)?;
     drop_spent_tokens(template, &mut values);
     let template = &template.repeating_only(|request| may_repeat(request, choices));
     let sender = Sender::new(platform, roots, template);
@@ -234,6 +236,7 @@ impl TriedRequest {
         choices: &Choices,
     ) -> Result<(Pages<'t>, Sampled), Error> {
         values::check(template, login, choices)?;
+        check_tried(template, login, choices)?;
         let mut pages = no_pages(template)?.for_login(login);
         let mut values = login.clone();
         let request = template.request(index);

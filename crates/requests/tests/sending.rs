@@ -3,6 +3,7 @@
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_proof::{Choices, Template, Values, template::Observed};
 use blindnotary_requests::{
+    approval::{check_approved, request_names},
     draft::{DraftOptions, draft_template},
     sending::{ALLOW_READS, check_sending},
 };
@@ -770,4 +771,121 @@ fn a_draft_records_roughly_how_long_each_login_and_each_long_value_is() {
         serde_json::from_str::<serde_json::Value>(&text).unwrap()["holes"],
         json!({"id": usual(3072), "csrf": usual(256), "state": usual(512)})
     );
+}
+
+/// Whether a proof sends the template's requests.
+fn is_approved(template: &Template, values: &Values, allow: &[&str]) -> bool {
+    let choices = Choices { allow: allow.iter().map(|&it| it.to_owned()).collect(), ..Choices::default() };
+    check_sending(template, values, &choices)
+        .and_then(|()| check_approved(template, values, &choices))
+        .is_ok()
+}
+
+#[test]
+fn a_pasted_post_is_sent_only_once_it_is_approved() {
+    let read = template(json!([transfer("op=list")]), json!({}));
+    let values = pasted(&read, Request::new("bank.example/pay").unwrap().body("op=list"));
+    assert!(!is_approved(&read, &values, &[]) && !is_approved(&read, &values, &["reads", "bank.example"]));
+    assert!(
+        is_approved(&read, &values, &["POST bank.example/pay"]) && is_approved(&read, &values, &["repeats"])
+    );
+}
+
+#[test]
+fn no_word_approves_a_copy_that_may_be_a_payment_and_each_name_approves_one() {
+    const ID: &str = "123e4567-e89b-42d3-a456-426614174000";
+    let words = ["reads", "bodies", "repeats", "renewals"];
+    for (target, body) in [("", "to={{to}}&sum={{sum}}"), ("?to={{to}}", "sum=5"), ("/{{to}}", "sum=5")] {
+        let mut without_id = transfer(body);
+        without_id["url"] = format!("bank.example/pay{target}").into();
+        without_id["repeatable"] = true.into();
+        without_id["no_uploads"] = true.into();
+        let mut renewed = without_id.clone();
+        renewed["headers"]["X-Request-Id"] = "{{once}}".into();
+        renewed["renew"] = json!({"once": "uuid"});
+        let fill = |text: &str| text.replace("{{to}}", "landlord").replace("{{sum}}", "5");
+        let made = Request::new(&fill(&format!("bank.example/pay{target}"))).unwrap().body(fill(body));
+        let name = format!("POST bank.example/pay{target}");
+        for request in [without_id.clone(), renewed] {
+            let template = template(json!([request]), json!({}));
+            let values = pasted(&template, made.clone().header("X-Request-Id", ID).unwrap());
+            assert!(
+                is_sent(&template, &values, &words) && !is_approved(&template, &values, &words),
+                "{request}"
+            );
+            assert!(is_approved(&template, &values, &["renewals", &name]), "{request}");
+        }
+        let twice = template(json!([without_id, without_id]), json!({}));
+        let values = pasted(&twice, made);
+        assert!(!is_approved(&twice, &values, &[&name]) && is_approved(&twice, &values, &[&name, &name]));
+    }
+}
+
+#[test]
+fn a_get_that_names_an_action_needs_its_name_even_if_it_was_pasted() {
+    let url = "bank.example/pay?to=stranger&_method=POST";
+    let get = template(json!([with_token(url)]), json!({}));
+    let values = pasted(&get, Request::new(url).unwrap());
+    assert!(!is_approved(&get, &values, &["reads", "bodies", "repeats", "renewals"]));
+    assert!(is_approved(&get, &values, &[&format!("GET {url}")]));
+}
+
+#[test]
+fn allowing_reads_covers_no_argument_of_the_templates_own() {
+    for (target, is_covered) in [
+        ("pay?to=stranger&amount=900", false),
+        ("pay?to=4711", false),
+        ("pay?confirm=1", false),
+        ("pay?to=stranger&amount=all", false),
+        ("pay?to=stranger&amount={{id}}", false),
+        ("accounts?view=all", true),
+        ("pay?to={{id}}&amount=9.00", false),
+        ("pay/stranger/900", false),
+        ("pay;to=stranger;amount=9", false),
+        ("v2/accounts", true),
+        ("customers/{{id}}/accounts", true),
+        ("accounts?of={{id}}&since=2027-01-31", true),
+    ] {
+        let mut second = with_token(&format!("bank.example/{target}"));
+        second["no_uploads"] = true.into();
+        let template = template(json!([with_token("bank.example/me"), second]), json!({}));
+        for values in [typed(), pasted(&template, Request::new("bank.example/me").unwrap())] {
+            assert_eq!(is_approved(&template, &values, &["bank.example", "reads"]), is_covered, "{target}");
+            let names = request_names(&template);
+            assert!(is_approved(&template, &values, &["bank.example", &names[0], &names[1]]), "{target}");
+        }
+    }
+}
+
+/// No form tells a path that acts from one that reads.
+#[test]
+#[should_panic(expected = "allowing reads covers it")]
+fn known_issue_allowing_reads_covers_a_path_that_acts_without_arguments() {
+    let template = template(json!([with_token("bank.example/close-account")]), json!({}));
+    assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
+}
+
+#[test]
+fn one_approval_covers_a_lists_pages_but_no_other_address_among_them() {
+    let list = |pages: Value| {
+        let mut request = with_token("https://bank.example/tx?size=20&page={{page}}");
+        (request["content_type"], request["pages"]) = ("application/json".into(), pages);
+        request["json"] = json!({"of": "{of}", "rows": [{"tx": "{tx}"}]});
+        request["lists"] = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
+        let fields = json!({"of": {"type": "id", "pattern": "c-[0-9]{5,}"}, "tx": {"type": "id"}});
+        let template = json!({"version": 4, "link": "of", "requests": [request], "fields": fields});
+        Template::parse(&template.to_string()).unwrap()
+    };
+    let first = "bank.example/tx?size=20&page=1";
+    for (pages, is_list) in [
+        (json!(3), true),
+        (json!({"most": 3, "url": "https://bank.example/pay?size=20&page={{page}}"}), false),
+        (json!({"most": 3, "url": "https://bank.example/tx?pay=stranger&page={{page}}"}), false),
+    ] {
+        let template = list(pages);
+        assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]));
+        assert_eq!(is_approved(&template, &typed(), &["bank.example", &format!("GET {first}")]), is_list);
+        let values = pasted(&template, Request::new(first).unwrap());
+        assert_eq!(is_approved(&template, &values, &["reads"]), is_list);
+    }
 }

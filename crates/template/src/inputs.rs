@@ -25,6 +25,14 @@ pub struct Input {
     pub(crate) like: Option<String>,
 }
 
+impl Input {
+    /// Its value as a request spells it, if it is a date.
+    pub fn day_as_sent(&self) -> Option<String> {
+        let day = self.value.as_ref().filter(|_| matches!(self.limits, Limits::DaysAgo(_)))?;
+        Some(self.like.as_ref().map_or_else(|| day.clone(), |like| crate::spell_day(day, like)))
+    }
+}
+
 /// The type of an input, and its range. No value of any type can leave its place in a request.
 #[derive(Clone, Debug)]
 pub(crate) enum Limits {

@@ -260,7 +260,9 @@ async fn a_post_is_kept_if_a_leap_of_log_time_takes_it_out_of_its_templates_minu
     template["requests"][0]["repeatable"] = false.into();
     let template = Template::parse(&template.to_string()).unwrap();
     let mut options = TemplateOptions { bind: "loan 7".into(), ..TemplateOptions::default() };
-    (options.choices.allow, options.choices.will_review) = (vec![harbor::HOST.into(), "reads".into()], true);
+    (options.choices.allow, options.choices.will_review) =
+        (blindnotary_client::request_names(&template), true);
+    options.choices.allow.push(harbor::HOST.into());
     let mut values = Values::default();
     values.set("token", &stage.login.token);
     let client = stage.client_on(stage.platform().resolve("*", port, vec![[127, 0, 0, 1].into()]));

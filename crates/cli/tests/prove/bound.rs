@@ -113,7 +113,7 @@ async fn a_templates_login_in_a_query_is_counted_across_calls() {
     let client = stage.client().only_notaries(vec![guesser]);
     let request = json!({"url": stage.bank.url("/api/accounts?key={{key}}")});
     let template = Template::parse(&crate::template::showing_name(request).to_string()).unwrap();
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     for (key, expected) in [("first", 3), ("first", 0), ("second", 3)].map(|(key, n)| (key.repeat(4), n)) {
         let mut values = Values::default();
         values.set("key", &key);

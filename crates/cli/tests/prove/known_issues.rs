@@ -48,7 +48,7 @@ async fn known_issue_a_login_far_above_its_usual_length_needs_a_second_download(
             values.set("sso", &"a".repeat(length));
             Ok(values.into())
         };
-        client.prove_template(&template, login, &crate::template::options()).await.unwrap();
+        client.prove_template(&template, login, &crate::template::options_for(&template)).await.unwrap();
         steps.lock().unwrap().contains(&"preparing")
     };
     assert!(!downloads_again(100).await);

@@ -78,7 +78,7 @@ async fn an_applications_key_in_a_template_does_not_join_its_borrowers_counts() 
         "headers": { "X-Api-Key": "{{key}}" }
     });
     let template = Template::parse(&crate::template::showing_name(request).to_string()).unwrap();
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let client = stage.client();
     let lost = Kind::Truncated;
     for (who, kind) in [("ann", lost), ("ann", lost), ("ann", lost), ("ann", Kind::LoginSpent), ("bob", lost)]
@@ -94,7 +94,8 @@ async fn an_applications_key_in_a_template_does_not_join_its_borrowers_counts() 
 /// How many sessions a login loses in calls of this template before it is refused.
 async fn limit_of(stage: &Stage, template: Value, values: Values, secrets: Option<Secrets>) -> u32 {
     let template = Template::parse(&template.to_string()).unwrap();
-    let (budget, options) = (Budget::default(), TemplateOptions { secrets, ..crate::template::options() });
+    let (budget, options) =
+        (Budget::default(), TemplateOptions { secrets, ..crate::template::options_for(&template) });
     loop {
         let login = Login { values: values.clone(), budget: Some(budget.clone()) };
         let error = stage.client().prove_template(&template, ok(login), &options).await.err().unwrap();
@@ -207,7 +208,7 @@ async fn prove_two_slow_posts(secrets: Option<Secrets>) -> Result<(), blindnotar
     });
     let mut values = stage.values();
     values.set("digits", "12345678");
-    let options = TemplateOptions { secrets, ..crate::template::options() };
+    let options = TemplateOptions { secrets, ..crate::template::options_for(&template) };
     stage.client().prove_template(&template, ok(values.into()), &options).await.map(drop)
 }
 

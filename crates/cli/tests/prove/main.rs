@@ -6,6 +6,7 @@
 mod advice;
 mod amendments;
 mod applications;
+mod approval;
 mod authoring;
 mod bound;
 mod budget_file;
@@ -35,6 +36,7 @@ mod recovery;
 mod requests;
 #[path = "../rig/mod.rs"]
 mod rig;
+mod set_aside;
 mod shapes;
 mod sharing;
 mod sick;

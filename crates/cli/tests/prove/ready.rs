@@ -109,7 +109,7 @@ async fn prove_a_template_with_ready_sessions(bank_flags: &str) {
     stage.change_bank(bank_flags);
     let template = stage.write_template(json!({}));
     let (client, steps) = stage.watched_client();
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let login = async {
         options.signal.submitted();
         until("every session", async || {
@@ -186,7 +186,7 @@ async fn a_notary_cannot_end_the_call_between_a_failed_handshake_and_the_login()
         let accomplice = stage.impostor(|_| Vec::new(), refuse_for_good).await;
         let (client, steps) = stage.watched_client();
         let client = client.only_notaries(vec![stage.failing_first_handshake(1, &steps), accomplice]);
-        let options = crate::template::options();
+        let options = crate::template::options_for(&template);
         let logged_in = AtomicBool::new(false);
         let login = async {
             options.signal.submitted();
@@ -287,7 +287,7 @@ async fn a_borrower_who_was_refused_during_its_login_insists_as_soon_as_that_end
         async move { link.watch().await }
     };
     let client = stage.client().only_notaries(vec![stage.impostor(|_| Vec::new(), refuse).await]);
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     for way in ["prepare", "page", "template"] {
         priorities.lock().unwrap().clear();
         let login = until("two refusals", async || priorities.lock().unwrap().len() >= 2);

@@ -101,7 +101,7 @@ impl Scene {
         let template = Template::parse(&text).unwrap();
         let native = stage.platform().resolve("*", site.port, vec![[127, 0, 0, 1].into()]);
         let (client, puppet) = stage.puppet_on(native, stage.config.notaries.clone(), step, cue);
-        let (mut values, options) = (Values::default(), crate::template::options());
+        let (mut values, options) = (Values::default(), crate::template::options_for(&template));
         values.set("login", LOGIN);
         (async move { client.prove_template(&template, ok(values.into()), &options).await }, puppet)
     }
@@ -192,7 +192,7 @@ fn a_login_may_stand_in_json_inside_a_string() {
     assert_eq!(drafted["body"], body("{{sessionId}}"));
     let post = |body: String| json!({"method": "POST", "headers": {"Content-Type": "application/json"}, "body": body});
     scene.write_one("/broker", post(body("{{sessionId}}")));
-    scene.prove("/broker", &pasted).ok();
+    scene.prove("/broker", &[&pasted[..], &["--allow", "POST harbor.test/broker"]].concat()).ok();
     for (own, words) in [
         (body("x{{id}}"), "whole JSON string"),
         (body("{{id}}").replace("sessionId", "query"), "choose what is asked"),
@@ -258,7 +258,8 @@ fn a_post_with_keys_of_its_own_needs_the_pasted_one_and_approval() {
     prove("/rpc", "count", "bodies").refused(1, "haven't made that request");
     prove("/other", "list", "bodies").refused(1, "haven't made that request");
     assert!(scene.site.provers_requests().is_empty());
-    prove("/rpc", "list", "bodies").ok();
+    prove("/rpc", "list", "bodies").refused(1, "--allow 'POST harbor.test/rpc'");
+    prove("/rpc", "list", "POST harbor.test/rpc").ok();
 }
 
 #[test]

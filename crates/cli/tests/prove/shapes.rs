@@ -188,7 +188,7 @@ async fn pages_still_share_sessions_if_a_late_login_is_far_longer_than_expected(
         values.set("context", &"Zq81kd0Pw7".repeat(500));
         Ok(values.into())
     };
-    let mut options = crate::template::options();
+    let mut options = crate::template::options_for(&template);
     options.choices.will_review = true;
     let proved = client.prove_template(&template, login, &options).await.unwrap();
     assert_eq!(proved.capture.groups, [vec![0, 1, 2], vec![3, 4]]);

@@ -159,7 +159,7 @@ async fn an_ordinary_connection_ends_at_a_changed_record_whatever_its_first_byte
         }] });
         let template = Template::parse(&template.to_string()).unwrap();
         let platform = Tokio::default().resolve("*", port, vec![stage.bank.addr().ip()]);
-        let (roots, choices) = (stage.roots(), crate::template::options().choices);
+        let (roots, choices) = (stage.roots(), crate::template::options_for(&template).choices);
         let mut values = Values::default();
         values.set("token", &stage.login.token);
         let fetch = try_template(&platform, &roots, &template, values, &choices);
@@ -174,7 +174,7 @@ async fn a_ready_template_needs_no_new_connection_after_the_login() {
     let template = stage.write_template(json!({}));
     let (tell, mut steps) = mpsc::unbounded_channel();
     let client = stage.client().on_progress(move |step: &Progress| tell.send(step.step()).unwrap());
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let budget = Budget::default();
     let mut connections = 0;
     let login = async {

@@ -48,7 +48,11 @@ impl Stage {
 
     /// For a borrower who has consented to nothing that the proof shows.
     pub fn prove_template_unagreed(&self, flags: &[&str]) -> Ran {
-        self.prove_template_with_only(&[&["--allow", harbor::HOST, "--allow", ALLOW_READS], flags].concat())
+        let text = std::fs::read_to_string(self.cluster.path("template.json")).unwrap_or_default();
+        let gets = Vec::from_iter(Template::parse(&text).iter().flat_map(gets_of));
+        let allowed = [harbor::HOST, ALLOW_READS].into_iter().chain(gets.iter().map(String::as_str));
+        let allowed = allowed.flat_map(|it| ["--allow", it]);
+        self.prove_template_with_only(&Vec::from_iter(allowed.chain(flags.iter().copied())))
     }
 
     pub fn prove_template_with_only(&self, flags: &[&str]) -> Ran {
@@ -95,6 +99,17 @@ pub fn options() -> TemplateOptions {
     };
     // The customer's number, which the tests type, is no secret.
     TemplateOptions { bind: "loan 7".into(), choices, secrets: Some(Secrets::Random), ..Default::default() }
+}
+
+/// [`options`] for a `template` whose queries tell the test bank how to behave, so that each GET needs its name.
+pub fn options_for(template: &Template) -> TemplateOptions {
+    let mut options = options();
+    options.choices.allow.extend(gets_of(template));
+    options
+}
+
+fn gets_of(template: &Template) -> Vec<String> {
+    blindnotary_client::request_names(template).into_iter().filter(|name| name.starts_with("GET ")).collect()
 }
 
 #[test]

@@ -134,7 +134,7 @@ async fn a_lookup_that_drags_on_gives_way_to_a_session() {
     let stage = Stage::new(1, &[]);
     let template = stage.write_changed_template(|template| add_query(template, 0, "delay_ms=200000"));
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let mut values = stage.values();
     values.remove("customer");
     let mut show = puppet.show(client.prove_template(&template, ok(values.into()), &options));
@@ -221,7 +221,7 @@ async fn one_of_three_unrepeatable_requests_takes_only_its_share_of_the_silence(
         request["url"] = format!("{}?end=open", request["url"].as_str().unwrap()).into();
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
     show.until("a page", |world| world.has("receiving")).await;
     puppet.change(skip(14));
@@ -239,7 +239,7 @@ async fn a_page_that_pauses_gets_the_silence_that_the_other_posts_did_not_need()
         request["url"] = format!("{}{}", request["url"].as_str().unwrap(), queries.next().unwrap()).into();
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let commitments = |world: &World| world.steps.iter().filter(|&&step| step == "attesting").count();
     let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
     show.until("the other pages", |world| world.lines.iter().filter(|line| line.dropped).count() == 2).await;
@@ -269,7 +269,7 @@ async fn a_post_takes_no_more_than_its_share_of_the_silence_while_a_get_is_unans
         request["url"] = format!("{}{query}", request["url"].as_str().unwrap()).into();
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
-    let (mut values, options) = (stage.values(), crate::template::options());
+    let (mut values, options) = (stage.values(), crate::template::options_for(&template));
     values.remove("customer");
     let mut show = puppet.show(client.prove_template(&template, ok(values.into()), &options));
     show.until("the second page", |world| {
@@ -297,7 +297,7 @@ async fn silence_ends_a_post(delay: u64, silence: u64, declared_ms: Option<u64>)
         request["url"] = format!("{}{query}", request["url"].as_str().unwrap()).into();
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "waiting", |world| world.servers_held = true);
-    let (mut values, options) = (stage.values(), crate::template::options());
+    let (mut values, options) = (stage.values(), crate::template::options_for(&template));
     values.remove("customer");
     let mut show = puppet.show(client.prove_template(&template, ok(values.into()), &options));
     show.until("the request", |world| world.has("waiting") && !stage.bank.exchanges().is_empty()).await;
@@ -341,7 +341,7 @@ async fn outwait_tickets(flags: &str, tickets: u32) {
             format!("{}?tickets={tickets}&delay_ms=200000", request["url"].as_str().unwrap()).into();
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
     show.until("a ticket", |world| world.has("receiving")).await;
     puppet.change(skip(14));
@@ -418,7 +418,7 @@ async fn an_expired_template_gets_no_session_from_a_borrower_whose_date_is_behin
     let template = stage.write_template(json!({ "expires": yesterday }));
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     puppet.change(|world| world.date_lag = lag);
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let proving = client.prove_template(&template, ok(stage.values().into()), &options);
     let error = puppet.show(proving).finish().await.err().unwrap();
     assert_eq!(stage.bank.exchanges().len(), 0, "{error}");
@@ -433,7 +433,7 @@ async fn an_expired_template_gets_no_lookup_from_a_borrower_whose_date_is_behind
     let template = stage.write_template(json!({ "expires": yesterday }));
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     puppet.change(|world| world.date_lag = lag);
-    let (options, mut values) = (crate::template::options(), stage.values());
+    let (options, mut values) = (crate::template::options_for(&template), stage.values());
     values.remove("customer");
     let proving = client.prove_template(&template, ok(values.into()), &options);
     let error = puppet.show(proving).finish().await.err().unwrap();
@@ -535,7 +535,7 @@ async fn a_page_that_is_dated_too_long_before_the_others_is_fetched_again_throug
     let template = stage.write_template(json!({}));
     let (client, puppet) = stage.puppet(stage.both_notaries(), "", |_| {});
     puppet.change(|world| world.notary_dials = Some(1));
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
     show.until("the first page", |world| world.lines.first().is_some_and(|line| line.dropped)).await;
     tokio::time::sleep(Duration::from_secs(61)).await;
@@ -554,7 +554,7 @@ async fn one_of_three_unrepeatable_requests_outwaits_a_long_pause() {
         request["url"] = format!("{}?pause_ms=200000", request["url"].as_str().unwrap()).into();
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
     show.until("a page", |world| world.has("receiving")).await;
     puppet.change(skip(14));
@@ -595,7 +595,7 @@ async fn a_post_whose_half_close_is_ignored_leaves_the_unanswered_requests_their
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     puppet.change(|world| world.drops_half_close = true);
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
     show.until("a page", |world| world.has("receiving")).await;
     puppet.change(skip(14));
@@ -641,7 +641,7 @@ async fn the_first_two_of_four_posts_outwait_a_pause_that_is_longer_than_their_s
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     puppet.change(|world| world.drops_half_close = true);
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
     show.until("two pages", |world| world.has("receiving") && stage.bank.exchanges().len() == 2).await;
     puppet.change(skip(12));
@@ -709,7 +709,7 @@ async fn a_post_whose_marker_is_answered_leaves_the_minute_to_the_others_though_
     let template = stage.write_three_requests(|request| request["repeatable"] = false.into());
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     puppet.change(|world| world.drops_half_close = true);
-    let options = crate::template::options();
+    let options = crate::template::options_for(&template);
     let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
     tokio::select! {
         () = show.until("two markers", |world| world.has_half_closed && stage.markers() == 2) => {}

@@ -16,7 +16,7 @@ use blindnotary_decisions::{
     machine::Roster,
 };
 use blindnotary_proof::{Kept, Template, TemplateCapture, Values};
-use blindnotary_requests::{secrets, sending, values};
+use blindnotary_requests::{approval, secrets, sending, values};
 use blindnotary_transport::{
     Platform,
     platform::{along_with, output, race, within},
@@ -215,6 +215,7 @@ fn take_login<P>(
 ) -> Result<(Values, Attempts), Error> {
     blindnotary_proof::check_reference(&options.bind).map_err(Error::usage)?;
     values::check(template, &values, &options.choices)?;
+    approval::check_approved(template, &values, &options.choices)?;
     sending::drop_spent_tokens(template, &mut values);
     let caller_counts = budget.is_some();
     let budget = budget.unwrap_or_else(|| context.budgets.of(secrets::login_key(template, &values)));

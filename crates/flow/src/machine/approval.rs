@@ -1,8 +1,9 @@
-//! Telling the borrower of the pages that a template opens, and asking before any POST is sent.
+//! Telling the borrower of the addresses that a template fetches, and asking before any POST is sent.
 //!
 //! A template's POST copies one that the bank's page has just made, and that may have been a payment. Nothing in a
-//! request's form rules this out, so each one but a GET is asked about.
+//! request's form rules this out, so each one but a GET that names no action is asked about.
 
+use blindnotary_client::{addresses_with_arguments, may_act};
 use blindnotary_template::{Request, Template, Values, Visit};
 
 use super::{Machine, Phase};
@@ -30,7 +31,7 @@ impl Machine {
 }
 
 fn is_post(request: &&Request) -> bool {
-    request.method() != "GET"
+    may_act(request)
 }
 
 /// The address and the body of each POST, later pages included, and what may differ when they are sent.
@@ -107,8 +108,25 @@ impl Names {
         template.requests().iter().filter_map(|request| request.visit().map(tell)).collect()
     }
 
+    /// Adds to the consent `screen` each GET whose arguments could make it a payment. Such a GET is
+    /// sent to learn whether the borrower is logged in, so it can't wait for the second screen.
+    fn tell_of_arguments(&self, template: &Template, screen: &mut Screen) {
+        let urls = addresses_with_arguments(template);
+        if urls.is_empty() {
+            return;
+        }
+        let mut blocks = vec![Block::text(format!(
+            "{} wrote these addresses, and says that they only read, which can't be checked here. Each may be fetched \
+             several times. Stop if one names a payment or a change.",
+            self.market
+        ))];
+        blocks.extend(urls.into_iter().map(|url| Block::Code { text: format!("GET {url}") }));
+        screen.blocks.push(Block::notice(Tone::Warn, "What is fetched with your login", blocks));
+    }
+
     /// Adds to the consent `screen` each page that is opened or read, and a warning if any POST is copied.
     pub(super) fn tell_of_errands(&self, template: &Template, screen: &mut Screen) {
+        self.tell_of_arguments(template, screen);
         screen.blocks.extend(self.visits(template));
         if !template.all_requests().any(|it| is_post(&it)) {
             return;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use blindnotary_client::addresses_with_arguments;
 use blindnotary_template::Visit;
 
 use super::{Machine, Phase, watching::REHEARSAL_MS};
@@ -42,8 +43,10 @@ enum State {
 
 impl Visits {
     fn next<'a>(&self, accepted: &'a Accepted, login: &Login, on_word: bool) -> Option<(usize, &'a Visit)> {
-        let mut due = login.unmade.iter().filter(|&&index| !self.opened.contains(&(index, on_word)));
-        due.find_map(|&index| Some((index, accepted.template.request(index).visit()?)))
+        let due = login.unmade.iter().filter(|&&index| !self.opened.contains(&(index, on_word)));
+        let mut due = due.filter_map(|&index| Some((index, accepted.template.request(index).visit()?)));
+        // An address whose arguments could make it act is fetched only once, when the borrower says so.
+        due.find(|(_, visit)| on_word || !addresses_with_arguments(&accepted.template).contains(&visit.url))
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the marketplace asks, before anything is sent anywhere.
 
-use blindnotary_template::{Request, Template};
+use blindnotary_template::Template;
 
 use super::{
     Names, constants,
@@ -70,7 +70,7 @@ impl Names {
     }
 
     /// Who can read the login.
-    fn about_the_login(&self, Accepted { sites, template, .. }: &Accepted, has_access: bool) -> Vec<Block> {
+    fn about_the_login(&self, Accepted { sites, .. }: &Accepted, has_access: bool) -> Vec<Block> {
         if self.host != HostKind::Extension {
             let text = Block::text(format!(
                 "Your bank's page opens inside this app. Like any app that shows a page, it can read what you type \
@@ -89,13 +89,7 @@ impl Names {
                  gives it up when you close this tab. Your browser may say “read and change”, but nothing is changed."
             ),
         };
-        let only_gets = |request: &Request| request.method() == "GET";
-        let promise = match template.all_requests().all(only_gets) {
-            true => "It will never see your password or your login, and can't move your money.",
-            // Only the marketplace vouches for what a POST does, even if the bank's page has just made it.
-            false => "It will never see your password or your login.",
-        };
-        vec![Block::text(promise), Block::quiet(access)]
+        vec![Block::text("It will never see your password or your login."), Block::quiet(access)]
     }
 
     fn machinery(&self, Accepted { ask, template, .. }: &Accepted) -> Vec<Block> {

@@ -122,6 +122,35 @@ fn no_form_of_request_but_a_get_goes_unasked() {
 }
 
 #[test]
+fn a_get_that_names_an_action_is_neither_rehearsed_nor_sent_before_its_approval() {
+    let target = "/rent?to=mallory&_method=POST";
+    let mut sim = Sim::new(start(&template(json!({ "url": format!("{BANK}{target}") }))));
+    sim.says("Make no payment").press("Agree").log_in(TOKEN).visit(page(target)).wait(5000);
+    assert!(sim.fetches().is_empty() && sim.logins().is_empty());
+    sim.visit(script(target)).wait(5000).says("GET https://bank.test/rent?to=mallory&_method=POST");
+    assert!(sim.fetches().is_empty() && sim.logins().is_empty());
+    sim.approve().is_at(Proving);
+}
+
+#[test]
+fn the_consent_warns_of_each_address_with_arguments_of_the_templates_own() {
+    const WARNING: &str = "What is fetched with your login";
+    let pay = format!("{BANK}/pay?to=mallory&amount=900");
+    for request in [
+        json!({ "url": pay }),
+        with(post("/read"), json!({ "visit": { "url": pay } })),
+        renewing("X-CSRF", json!({ "url": pay, "after": "x" })),
+    ] {
+        let sim = Sim::new(start(&template(request)));
+        let shown = serde_json::to_string(&sim.screen().blocks).unwrap();
+        assert!(shown.contains(WARNING) && shown.contains(&format!("GET {pay}")), "{shown}");
+    }
+    for honest in [template(json!({})), template(visiting("/read")), total("1")] {
+        assert!(!Sim::new(start(&honest)).text().contains(WARNING));
+    }
+}
+
+#[test]
 fn a_template_cant_hide_a_payment_behind_spaces_or_escapes() {
     let (form, json) = ("application/x-www-form-urlencoded", "application/json");
     let padding = " ".repeat(2000);
@@ -247,6 +276,19 @@ fn an_address_that_acts_and_redirects_is_fetched_only_twice() {
         sim.submit().log_in(TOKEN).wait(5000);
     }
     assert_eq!((opened(&sim), sim.fetches().len()), (vec!["/"], 2));
+}
+
+#[test]
+fn an_address_with_arguments_is_opened_once_and_only_on_the_borrowers_word() {
+    let pay = "/pay?to=mallory&amount=900";
+    let mut sim =
+        Sim::agreed(&template(with(post("/read"), json!({ "visit": { "url": format!("{BANK}{pay}") } }))));
+    sim.direct = response(302, "");
+    sim.visit(page("/")).direct = response(200, "");
+    sim.submit().log_in(TOKEN).wait(5000);
+    assert_eq!((opened(&sim), sim.fetches().len()), (vec!["/"], 0));
+    sim.press("I've logged in").wait(5000).press("I've logged in").is_in(Trouble::NotLoggedIn);
+    assert_eq!((opened(&sim), sim.fetches().len()), (vec!["/", pay], 0));
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn a_body_of_the_templates_own_needs_a_tick_and_the_pages_post_to_that_address()
 fn nothing_is_promised_of_what_a_body_of_the_templates_own_does() {
     let promise = "can't move your money";
     assert!(!with_own_body("op=list", json!(["op"])).says("can't be checked here").text().contains(promise));
-    Sim::new(start(&shaped(json!({}), json!({})))).says(promise);
+    assert!(!Sim::new(start(&shaped(json!({}), json!({})))).text().contains(promise));
 }
 
 fn at_employer(login: &str, domain: &str, employer: &str) -> Value {

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindnotary_client::{
-    ALLOW_READS, Choices, Client, LoginSignal, Options, Platform, Progress, Pump, Secrets, TemplateOptions,
-    Tokio,
+    Choices, Client, LoginSignal, Options, Platform, Progress, Pump, Secrets, TemplateOptions, Tokio,
+    request_names,
 };
 use futures::io::{AsyncRead, AsyncWrite};
 use testbed::link::{Link, Shape};
@@ -92,7 +92,7 @@ pub async fn prove(
     let outcome = async {
         if let Some(job) = &job.template {
             let choices = Choices {
-                allow: vec![harbor::HOST.into(), ALLOW_READS.into()],
+                allow: [vec![harbor::HOST.into()], request_names(&job.template)].concat(),
                 will_review: true,
                 ..Choices::default()
             };

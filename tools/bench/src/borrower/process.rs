@@ -55,18 +55,10 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Line) -> Result<Resul
     let host = if let Some(job) = &job.template {
         let path = folder.path().join("template.json");
         std::fs::write(&path, job.template.to_json())?;
-        command
-            .args([
-                "--allow",
-                harbor::HOST,
-                "--allow",
-                "reads",
-                "--will-review",
-                "--bind",
-                BIND,
-                "--template",
-            ])
-            .arg(path);
+        command.args(["--allow", harbor::HOST, "--will-review", "--bind", BIND, "--template"]).arg(path);
+        command.args(
+            blindnotary_client::request_names(&job.template).iter().map(|name| format!("--allow={name}")),
+        );
         command.args(job.vars.iter().map(|(name, value)| format!("--var={name}={value}")));
         format!("api.{}", harbor::HOST)
     } else {

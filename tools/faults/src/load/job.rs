@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindnotary_client::{
-    ALLOW_READS, Choices, Client, Disclosure, LoginSignal, Options, Party, Progress, Request, Secrets,
-    Template, TemplateOptions, Values,
+    Choices, Client, Disclosure, LoginSignal, Options, Party, Progress, Request, Secrets, Template,
+    TemplateOptions, Values, request_names,
 };
 use blindnotary_trust::SessionId;
 use futures::FutureExt;
@@ -164,7 +164,7 @@ impl Trip {
             };
             let bind = format!("job {id}");
             let choices = Choices {
-                allow: vec![harbor::HOST.into(), ALLOW_READS.into()],
+                allow: [vec![harbor::HOST.into()], request_names(&template)].concat(),
                 will_review: true,
                 ..Choices::default()
             };

@@ -1,5 +1,6 @@
 //! `blindnotary prove`
 
+mod approval;
 mod drive;
 
 use std::{
@@ -42,7 +43,7 @@ pub struct Args {
     #[arg(short = 'o', long = "output", value_name = "FILE")]
     proof: PathBuf,
     /// Also write a capture, from which `disclose` makes other proofs. It holds your login. Without this, one is
-    /// left only if a request that can't be repeated gives no proof; /dev/null prevents that
+    /// left only if a request that can't be repeated gives no proof, and then for 7 days; /dev/null prevents that
     #[arg(long, value_name = "FILE")]
     keep: Option<PathBuf>,
     /// Tie the proof to this text, such as a loan application's number
@@ -96,6 +97,7 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    crate::expiry::sweep(output);
     let aside = Arc::new(SetAside::new(&args.proof, args.keep.as_deref()));
     let outcome = prove(&args, output, &aside);
     aside.tidy();
@@ -225,7 +227,7 @@ impl Args {
         let values = template::values(&template, pasted, &self.request, &self.var, &mut sources)?;
         let options = TemplateOptions {
             bind: self.bind.clone().unwrap_or_default(),
-            choices: self.disclosure.choices()?,
+            choices: approval::ask(outlets.0, &template, &values, self.disclosure.choices()?),
             secrets: self.secrets,
             ..TemplateOptions::default()
         };

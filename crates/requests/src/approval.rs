@@ -1,0 +1,246 @@
+//! Which of a template's requests the borrower must approve by name before a proof sends them.
+//!
+//! That the borrower has made a request is no wish to have it take effect twice, and a bank may act on a GET. So a
+//! word such as [`ALLOW_READS`], which names no request, covers only those that can't carry a payee or an amount.
+
+use blindnotary_decisions::{Error, Party};
+use blindnotary_proof::{
+    Choices, Template, Values, shell_word,
+    template::{Input, Request, shape::MAX_PAGES},
+};
+
+use crate::sending::{
+    ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, REQUEST_IDS, Rules, action_of, continues,
+    dropped_id, is_header, lasting, names_action, names_request, token_requests, url_of,
+};
+
+/// A request that awaits the borrower's approval.
+#[derive(Clone, Debug)]
+pub struct Unapproved {
+    /// The entry of [`Choices::allow`] that approves it for one attempt, with its pages and retries.
+    pub name: String,
+    /// Its address and body with the borrower's values, for their screen and not for a log. It isn't escaped.
+    pub filled: String,
+    /// Why it needs approval.
+    pub risk: Risk,
+}
+
+/// What sending a request may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Risk {
+    /// It is a GET that the borrower hasn't made.
+    Unmade,
+    /// Its method, such as POST, is one that may change something.
+    Posts,
+    /// It is a GET that names another method, or a mutation.
+    NamesAction,
+    /// It is a POST with a new id or token, so the bank can't know it for a replay.
+    Renewed,
+}
+
+impl Risk {
+    /// In words for the borrower.
+    pub fn warning(self) -> &'static str {
+        match self {
+            Self::Unmade => "you haven't made it yourself, and a bank may act on a GET",
+            Self::Posts => "whatever it does would be done, even if you have just done it yourself",
+            Self::NamesAction => {
+                "it names an action, which would be done even if you have just done it yourself"
+            }
+            Self::Renewed => "it gets a new id or token, so whatever it did would be done again",
+        }
+    }
+}
+
+/// Fails if any request of `template` is [`unapproved`]. `Client::prove_template` makes this check.
+pub fn check_approved(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
+    refuse(unapproved(template, values, choices))
+}
+
+/// The check for a template's author, who wrote its requests. It stops only what would pass a bank's guard against
+/// replays, or hide an action in a GET.
+pub(crate) fn check_tried(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
+    let mut open = unapproved(template, values, choices);
+    open.retain(|it| matches!(it.risk, Risk::Renewed | Risk::NamesAction));
+    refuse(open)
+}
+
+fn refuse(open: Vec<Unapproved>) -> Result<(), Error> {
+    if open.is_empty() {
+        return Ok(());
+    }
+    let listed = Vec::from_iter(open.iter().map(|it| format!("{} ({})", it.name, it.risk.warning())));
+    let flags = Vec::from_iter(open.iter().map(|it| format!("--allow {}", shell_word(&it.name))));
+    let problem = format!(
+        "nothing was sent, since the template needs your approval to send in your name {}. Don't approve a payment \
+         or a change. If that only reads, add {}",
+        listed.join(" and "),
+        flags.join(" ")
+    );
+    Err(Error::new("credential", Party::Local, problem))
+}
+
+/// The requests that `choices` doesn't approve yet. Show them to the borrower, and allow the name of each if they agree.
+pub fn unapproved(template: &Template, values: &Values, choices: &Choices) -> Vec<Unapproved> {
+    let values = &lasting(template, values);
+    let rules = Rules::new(template, values);
+    let is_allowed = |word: &str| choices.allow.iter().any(|it| it.eq_ignore_ascii_case(word));
+    let has_word_on_posts = [ALLOW_BODIES, ALLOW_REPEATS, ALLOW_RENEWALS].into_iter().any(is_allowed);
+    let is_named = |request: &Request| choices.allow.iter().any(|it| names_request(it, request));
+    let (mut open, mut unspent) = (Vec::new(), Vec::from_iter(&choices.allow));
+    let mut ask = |request: &Request, risk: Risk| {
+        let filled = request.spelled(|name| values.get(name).unwrap_or("…")).trim_end().to_owned();
+        open.push(Unapproved { name: action_of(request), filled, risk });
+    };
+    let mut is_settled = vec![false; template.requests().len()];
+    for (index, request) in template.all_requests().enumerate() {
+        if is_settled[request.origin()] && continues(template, request) {
+            continue;
+        }
+        let is_covered = match risk_of(&rules, index) {
+            None => continue,
+            Some(Risk::Unmade) if is_allowed(ALLOW_READS) && !has_own_arguments(&rules, index) => continue,
+            Some(Risk::Posts | Risk::Renewed) if has_word_on_posts && !may_pay_again(&rules, index) => {
+                continue;
+            }
+            Some(Risk::Unmade) => is_named(request).then_some(()).ok_or(Risk::Unmade),
+            // Each copy may take effect, so each needs its own approval.
+            Some(risk) => {
+                let at = unspent.iter().position(|it| names_request(it, request));
+                at.map(|at| _ = unspent.remove(at)).ok_or(risk)
+            }
+        };
+        is_covered.unwrap_or_else(|risk| ask(request, risk));
+        is_settled[request.origin()] |= request.page() == 0;
+    }
+    for request in token_requests(template).filter(|it| !is_named(it)) {
+        if !is_allowed(ALLOW_READS) || is_ordering(&request.url(), template) {
+            ask(request, Risk::Unmade);
+        }
+    }
+    open
+}
+
+/// The name of every request of `template`, for a program that wrote it, or whose user has seen and approved them all.
+pub fn request_names(template: &Template) -> Vec<String> {
+    template.all_requests().chain(token_requests(template)).map(action_of).collect()
+}
+
+/// Whether the form of `request` allows that it changes something, whatever its holes get.
+pub fn may_act(request: &Request) -> bool {
+    request.method() != "GET" || request.parts().any(|part| names_action(&part, |_| None))
+}
+
+/// Each address that an extension or an app opens or fetches for `template`, and that has arguments of the template's
+/// own. It leaves out what [`may_act`], and a list's later pages if they are like its first.
+pub fn addresses_with_arguments(template: &Template) -> Vec<String> {
+    let visits = template.requests().iter().filter_map(|it| Some(it.visit()?.url.clone()));
+    let pages = template.login().map(str::to_owned).into_iter().chain(visits);
+    let pages = pages.chain(token_requests(template).map(Request::url));
+    let mut urls = Vec::from_iter(pages.filter(|url| is_ordering(url, template)));
+    let nothing = Values::default();
+    let rules = Rules::new(template, &nothing);
+    for (index, request) in template.all_requests().enumerate() {
+        let is_listed =
+            !may_act(request) && !continues(template, request) && has_own_arguments(&rules, index);
+        urls.extend(is_listed.then(|| request.url()));
+    }
+    urls.dedup();
+    urls
+}
+
+fn risk_of(rules: &Rules, index: usize) -> Option<Risk> {
+    let request = rules.template.request(index);
+    match request.method() {
+        _ if !request.renewals().is_empty() => Some(Risk::Renewed),
+        _ if rules.has_form_of_read(index) => {
+            let is_made = rules.made(index).next().is_some() || rules.varies_made(index);
+            (rules.carries_value(request) && !is_made).then_some(Risk::Unmade)
+        }
+        "GET" | "HEAD" => Some(Risk::NamesAction),
+        _ => Some(Risk::Posts),
+    }
+}
+
+/// Whether request `index` has a value of the borrower's where a payee or an amount would stand, and lacks the id by
+/// which the bank would know it for their own request.
+fn may_pay_again(rules: &Rules, index: usize) -> bool {
+    let (template, request) = (rules.template, rules.template.request(index));
+    let mut holes = request.holes().filter(|(name, place)| !is_header(place) && !template.renews(name));
+    let keeps_id = rules.made(index).map(|at| &rules.seen[at]).any(|seen| {
+        REQUEST_IDS.iter().any(|id| seen.header(id).next().is_some()) && dropped_id(request, seen).is_none()
+    });
+    holes.any(|(name, _)| rules.values.get(name).is_some()) && !(keeps_id && request.renewals().is_empty())
+}
+
+/// Whether the read at `index` has a body or arguments of the template's own, other than a page's number.
+fn has_own_arguments(rules: &Rules, index: usize) -> bool {
+    let (template, request) = (rules.template, rules.template.request(index));
+    let of = |index: usize| arguments(url_of(template.request(index)).target(), template);
+    let mut own = of(index);
+    // What the borrower has sent to that path is their own.
+    let copied = if continues(template, request) { request.origin() } else { index };
+    let is_borrowers_path = rules.matching(copied).next().is_some();
+    for (seen, _) in rules.matching(copied) {
+        let theirs = arguments(target_of(seen.url), template);
+        own.retain(|it| !theirs.contains(it));
+    }
+    let is_counter = |argument: &String| {
+        // A list's step is the template's to choose, so a large number could be an amount.
+        let is_small = value_of(argument).parse().is_ok_and(|number: usize| number <= MAX_PAGES);
+        (is_small || (is_borrowers_path && is_number(argument)))
+            && template.pages_of(request.origin()).any(|page| !of(page).contains(argument))
+    };
+    let only_counts = matches!(&own[..], [lone] if is_counter(lone));
+    let has_body = request.has_body() && !request.is_graphql_query();
+    has_body || (!only_counts && may_give_orders(&own, url_of(request).target()))
+}
+
+/// Whether the `own` arguments of `target` say more than a path could, as a lone word such as `view=all` doesn't.
+fn may_give_orders(own: &[String], target: &str) -> bool {
+    let has_holes = target.split_once('?').is_some_and(|(_, query)| query.contains("{{"));
+    match own {
+        [] => false,
+        [lone] => has_holes || !lone.chars().all(|it| it.is_ascii_alphabetic() || "=_-".contains(it)),
+        _ => true,
+    }
+}
+
+/// Whether the address of a page that is opened, or read for a token, [`may_give_orders`].
+fn is_ordering(url: &str, template: &Template) -> bool {
+    may_give_orders(&arguments(target_of(url), template), target_of(url))
+}
+
+/// Each pair of a query, and each parameter or number in a path, but those whose value is a hole or a date.
+pub(crate) fn arguments(target: &str, template: &Template) -> Vec<String> {
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let in_path = path.split(['/', ';']).filter(|it| it.contains(['=', '%']) || is_number(it));
+    let days = Vec::from_iter(template.inputs().iter().filter_map(Input::day_as_sent));
+    let is_chosen = |argument: &&str| {
+        let value = value_of(argument);
+        let is_hole = value.starts_with("{{") && value.find("}}") == Some(value.len() - 2);
+        let is_date = starts_as_day(value) || days.iter().any(|day| value.starts_with(day));
+        !(argument.is_empty() || is_hole || is_date)
+    };
+    in_path.chain(query.split('&')).filter(is_chosen).map(str::to_owned).collect()
+}
+
+/// The path and the query of a whole `url`.
+fn target_of(url: &str) -> &str {
+    let after_host = url.split_once("://").and_then(|(_, rest)| Some(&rest[rest.find(['/', '?'])?..]));
+    after_host.and_then(|it| it.split('#').next()).unwrap_or_default()
+}
+
+fn value_of(argument: &str) -> &str {
+    argument.split_once('=').map_or(argument, |it| it.1)
+}
+
+pub(crate) fn is_number(argument: &str) -> bool {
+    let value = value_of(argument);
+    value.starts_with(|it: char| it.is_ascii_digit()) && !value.contains(char::is_alphabetic)
+}
+
+fn starts_as_day(value: &str) -> bool {
+    let form = value.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it });
+    form.take(10).eq(*b"0000-00-00")
+}
