@@ -352,7 +352,7 @@ fn a_login_is_refused_when_it_is_encoded_twice_or_hashed() {
     let world = World::new();
     let show = |echo: &str| {
         let page = ok("Content-Type: text/plain\r\n", format!("Your reference is {echo}.").as_bytes());
-        let capture = world.exchange(&request("/", &format!("Cookie: sid={TOKEN}")), page);
+        let capture = world.exchange(request("/", &format!("Cookie: sid={TOKEN}")), page);
         capture.disclose(&Disclosure { will_review: true, ..Disclosure::body() })
     };
     let encodings: [fn(&str) -> String; 5] = [
