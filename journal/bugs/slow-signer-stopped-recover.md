@@ -9,3 +9,5 @@
 **Fix.** A group is signed first, for 2 s at most, and then sent. Its size follows the round trip. Proofs go in groups too, and a command isn't asked to sign what the log has.
 
 **Test.** `a_slow_signer_finishes_and_is_not_asked_again_for_what_an_earlier_run_has_logged`, `a_group_is_large_only_where_the_log_is_far_and_quick`.
+
+**Measured** only with an unoptimised build on an overloaded machine, 300 ms from three replicas: 15,039 sessions from an archive took 55 s, about 400 a second once under way. Processors were the limit there. The aim of 1,000 a second has yet to be measured on a release build.

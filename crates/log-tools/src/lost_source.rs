@@ -17,7 +17,7 @@ use blindnotary_log::store::{
     overwritten::OVERWRITTEN,
     signers::Signers,
 };
-use blindnotary_log_client::{LogError, Reader, protocol::message::MAX_READ};
+use blindnotary_log_client::{LogError, Reader};
 use blindnotary_trust::{
     Certificate, Checkpoint, Entry, KeyCertificate, KeyId, LostEntry, LostSignature, Revocation, RootKey,
 };
@@ -30,6 +30,8 @@ use crate::{
     stray_keys,
 };
 
+/// How many entries are given at once. Far from the log, each part costs two round trips.
+const PART: u64 = 1 << 14;
 /// How many of a folder's harms its error names.
 const NAMED: usize = 3;
 
@@ -393,7 +395,7 @@ fn read_next(
     unread: &mut Range<u64>,
     harms: &mut BTreeSet<String>,
 ) -> io::Result<Vec<(Option<u64>, Entry)>> {
-    let end = unread.end.min(unread.start + MAX_READ);
+    let end = unread.end.min(unread.start + PART);
     let mut entries = Vec::new();
     while unread.start < end {
         let group = unread.start..end.min((unread.start + 1).next_multiple_of(1 << GROUP));

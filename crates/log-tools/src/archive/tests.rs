@@ -110,8 +110,11 @@ async fn a_slow_replica_is_left_in_a_step_that_ends_a_segment() {
     let slow = Reader::new(&detour(&addresses[0], is_slow.clone()).await, key);
     slow.heads().await.unwrap();
     is_slow.store(true, SeqCst);
-    let error = archiver.extend_to(point, &slow, true).await.unwrap_err();
-    assert!(error.to_string().contains("it is too slow"), "{error}");
+    let far_behind = Archiver::new(&dir.path().join("new").display().to_string(), key).unwrap();
+    for archiver in [&archiver, &far_behind] {
+        let error = archiver.extend_to(point.clone(), &slow, true).await.unwrap_err();
+        assert!(error.to_string().contains("it is too slow"), "{error}");
+    }
     assert_eq!(archiver.step(&sources).await.unwrap().checkpoint.size, SEGMENT + 1);
 }
 

@@ -35,8 +35,12 @@ use super::{
 
 /// How long a replica has for a step of few entries. Another then takes its place.
 const FEW_ENTRIES: Duration = Duration::from_secs(2);
-/// How long a replica has for each question of any other step, however many answers it makes of it.
-const MANY_ENTRIES: Duration = Duration::from_secs(60);
+/// How long it has for each question of any other step. With the reads that are under way at once, it must so give
+/// more entries a second than a full fleet appends.
+const MANY_ENTRIES: Duration = Duration::from_secs(5);
+/// How long the last replica that a step tries has. The link itself may be slow, so it gets fewer reads at once.
+const LAST_TRY: Duration = Duration::from_secs(60);
+const LAST_READ_AHEAD: usize = 2;
 /// A step of more entries stores any segment that it fills.
 const MAX_DEFERRED: u64 = SEGMENT / 4;
 const READ_AHEAD: usize = 8;
@@ -92,13 +96,10 @@ impl Archiver {
     /// Like [`Archive::new`], and makes the folder if it is one.
     pub fn new(place: &str, root: RootKey) -> Result<Self, ArchiveError> {
         let archive = Archive::new(place, root)?;
-        if let Store::Folder(path) = &*archive.store {
-            if path.join(label::LABEL).exists() {
-                return Err(ArchiveError::Place(
-                    "it is a replica's data folder, or a backup by a release up to 0.5.0; keep it, and name a new folder"
-                        .into(),
-                ));
-            }
+        if matches!(&*archive.store, Store::Folder(path) if path.join(label::LABEL).exists()) {
+            return Err(ArchiveError::Place(
+                "it is a replica's data folder, or a backup by a release up to 0.5.0; keep it, and name a new folder".into(),
+            ));
         }
         archive.store.create()?;
         let (last, is_in_doubt, looked_at, stored) = Default::default();
@@ -143,7 +144,7 @@ impl Archiver {
         Err(failure.expect("the first attempt has failed"))
     }
 
-    /// If it `is_brisk`, it soon gives up on a replica that has only a few entries to give.
+    /// If it `is_brisk`, it soon gives up on a slow replica.
     pub(super) async fn extend_to(
         &self,
         mut point: RestorePoint,
@@ -160,7 +161,11 @@ impl Archiver {
         let (saved, tree, held) =
             (point.saved.head.checkpoint, point.signed.checkpoint, history.prefix.size());
         let is_short = is_brisk && tree.size.saturating_sub(held) <= MAX_READ;
-        let patience = if is_short { FEW_ENTRIES } else { MANY_ENTRIES };
+        let patience = match (is_brisk, is_short) {
+            (_, true) => FEW_ENTRIES,
+            (true, _) => MANY_ENTRIES,
+            _ => LAST_TRY,
+        };
         let (warrant, prefix, ends_ms) =
             ((&point).into(), (*history.prefix).clone(), point.saved.head.time_ms);
         let is_sound = history.point.is_some() && history.harm.is_none();
@@ -351,7 +356,8 @@ impl Step<'_> {
             let read = |from: u64| {
                 in_time(replica, patience, read_range(replica, from..range.end.min(from + MAX_READ)))
             };
-            let mut parts = stream::iter(parts).map(read).buffered(READ_AHEAD);
+            let ahead = if patience == LAST_TRY { LAST_READ_AHEAD } else { READ_AHEAD };
+            let mut parts = stream::iter(parts).map(read).buffered(ahead);
             while let Some(entries) = parts.try_next().await? {
                 let from = self.prefix.size();
                 if !entries.iter().skip(saved.size.saturating_sub(from) as usize).all(is_a_notarys) {

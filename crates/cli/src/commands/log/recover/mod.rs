@@ -11,7 +11,8 @@ use blindnotary_log_client::{LostInterval, Reader};
 use blindnotary_log_tools::{Archive, LostSource, LostSourceError};
 use blindnotary_net::FleetDir;
 use blindnotary_proof::FleetAttestations;
-use blindnotary_trust::Trust;
+use blindnotary_trust::{RootKey, Trust};
+use rayon::prelude::*;
 
 use self::{intake::Intake, unconfirmed::Unconfirmed};
 use crate::{
@@ -45,12 +46,6 @@ pub struct Args {
     unconfirmed: bool,
 }
 
-/// Something that may hold lost entries.
-enum Source {
-    Proof(FleetAttestations),
-    Folder(Box<LostSource>),
-}
-
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let authority = Authority::open(&args.location)?;
     crate::block_on(recover(&args, &authority, output))
@@ -67,14 +62,16 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
 
     // A revocation in any source holds for all of them, so each is opened before any entry is logged.
     let (mut proofs, mut folders, mut failures) = (Vec::new(), Vec::new(), Vec::new());
-    for path in args.sources.iter().flat_map(|path| LostSource::layers(path)) {
-        // A bad source holds up no other.
-        for opened in open(&path, fleet, &mut trust).await {
-            match opened {
-                Ok(Source::Proof(proof)) => proofs.push(proof),
-                Ok(Source::Folder(folder)) => folders.push((path.clone(), folder)),
-                Err(failure) => failures.push(failure),
-            }
+    let paths = args.sources.iter().flat_map(|path| LostSource::layers(path));
+    let (copies, files): (Vec<_>, Vec<_>) = paths.partition(|path| path.is_dir() || Archive::is_at(path));
+    // A bad source holds up no other.
+    for opened in open_proofs(&files, fleet.root) {
+        opened.map_or_else(|failure| failures.push(failure), |proof| proofs.push(proof));
+    }
+    for path in copies {
+        for opened in open_copy(&path, fleet, &mut trust).await {
+            opened
+                .map_or_else(|failure| failures.push(failure), |folder| folders.push((path.clone(), folder)));
         }
     }
     folders.sort_by_key(|(path, folder)| (LostSource::is_overwritten(path), folder.has_strays()));
@@ -123,10 +120,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
 }
 
 /// Adds a folder's revocations to `trust`. An archive may hold several sources.
-async fn open(path: &Path, fleet: &FleetDir, trust: &mut Trust) -> Vec<Result<Source, Failure>> {
-    if !path.is_dir() && !Archive::is_at(path) {
-        return vec![open_proof(path, fleet)];
-    }
+async fn open_copy(path: &Path, fleet: &FleetDir, trust: &mut Trust) -> Vec<Result<LostSource, Failure>> {
     let epochs = crate::memory::fleets_epochs(fleet);
     let live = match Reader::up_to_date(&fleet.replicas, epochs).await {
         Ok((live, _)) => live,
@@ -135,16 +129,20 @@ async fn open(path: &Path, fleet: &FleetDir, trust: &mut Trust) -> Vec<Result<So
     let take = |folder: Result<LostSource, _>| {
         let folder = folder.map_err(|error| source_failure(path, error))?;
         trust.add_revocations(folder.revocations()).map_err(|error| unreadable(path, error))?;
-        Ok(Source::Folder(folder.into()))
+        Ok(folder)
     };
     LostSource::open_all(path, fleet.root, &live).await.into_iter().map(take).collect()
 }
 
-fn open_proof(path: &Path, fleet: &FleetDir) -> Result<Source, Failure> {
-    let proof = files::read(path, blindnotary_proof::MAX_FILE)?;
-    // Revocations are left to the intake, and the dates of retirements are what may have to move.
-    let attestations = blindnotary_proof::fleet_attestations(&proof, &Trust::new(fleet.root));
-    attestations.map(Source::Proof).map_err(|error| unreadable(path, error))
+/// Checks them on every core, since a lost minute may have thousands.
+fn open_proofs(files: &[PathBuf], root: RootKey) -> Vec<Result<FleetAttestations, Failure>> {
+    let open = |path: &PathBuf| {
+        let proof = files::read(path, blindnotary_proof::MAX_FILE)?;
+        // Revocations are left to the intake, and the dates of retirements are what may have to move.
+        blindnotary_proof::fleet_attestations(&proof, &Trust::new(root))
+            .map_err(|error| unreadable(path, error))
+    };
+    files.par_iter().map(open).collect()
 }
 
 /// The losses that the log has noted, and any that the root's holder has declared. An end that is left out is the last

@@ -8,7 +8,7 @@ use std::time::Duration;
 pub const MAX_GROUP: usize = 4096;
 const MIN_GROUP: usize = 32;
 /// A group may take this many times as long as the quickest of all calls.
-const ROUND_TRIPS: u32 = 4;
+const ROUND_TRIPS: u32 = 6;
 /// The bounds of that time. The upper is well within a call's deadline.
 const SHORTEST: Duration = Duration::from_millis(100);
 const LONGEST: Duration = Duration::from_secs(3);
@@ -54,6 +54,6 @@ mod tests {
     fn a_group_is_large_only_where_the_log_is_far_and_quick() {
         assert!(settled(2, 4000.0) < 400);
         assert!(settled(300, 4000.0) > 3000);
-        assert!(settled(300, 100.0) < 100);
+        assert!(settled(300, 100.0) < 200);
     }
 }
