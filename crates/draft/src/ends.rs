@@ -100,12 +100,14 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
     let size = keys["end"]["fewer_than"].as_u64().map(|it| it as usize);
     let most = keys["most"].as_u64().filter(|_| !own.skips).map_or(usize::MAX, |it| it as usize);
     let counts_more = |tally: &Tally| tally.count > Some(tally.rows);
+    let counts_more_somewhere = firsts.iter().any(|it| counts_more(it));
     let is_shown = match size {
         Some(size) => longest >= size,
         // A draft fails unless some sample of such a table has a second page.
         None if is_table && interview.has_pages => true,
-        // A file's count and a flag say for themselves what they mean.
-        None => own.count.is_none() || keys.get("csv").is_some() || firsts.iter().any(|it| counts_more(it)),
+        None if is_table && sums_itself(keys) => counts_more_somewhere || is_uncapped(interview, longest)?,
+        // A flag says for itself what it means.
+        None => own.count.is_none() || counts_more_somewhere,
     };
     let is_too_long = |tally: &Tally| {
         !interview.has_pages
@@ -119,7 +121,7 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
     }
     let rows =
         |topic: &str| Beside::of_rows(format!("{name}.{topic}"), format!("{longest} rows"), Vec::new());
-    if is_table {
+    if is_table && !sums_itself(keys) {
         interview.doubt(
             rows("unpaged"),
             "no sample's count is above its page's rows, so it may count only that page. If a customer can set the size of \
@@ -156,6 +158,34 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
         _ => keys["end"] = json!({"fewer_than": limit}),
     }
     Ok(too_long)
+}
+
+/// Whether the `table` has a file's own count, or balances. Those show that the export arrived whole, though the bank
+/// may have cut the period short before it wrote them.
+fn sums_itself(table: &Value) -> bool {
+    table.get("csv").is_some() || table.to_string().contains("\"{opening}\"")
+}
+
+/// Whether the author knows that the bank never cuts an export, of which the samples' `longest` has so many rows.
+fn is_uncapped(interview: &mut Interview, longest: usize) -> Result<bool> {
+    let text = "Many banks cut an export at some number of rows, and then count and add up only those. A borrower can fill \
+                it with small payments. Does this bank?";
+    let choices = vec![
+        (
+            "maybe".to_owned(),
+            format!("it does, or you don't know. Only a list of fewer than {longest} rows is whole"),
+        ),
+        (
+            "never".to_owned(),
+            "you have checked that it gives every row of the period, however many".to_owned(),
+        ),
+    ];
+    let name = interview.full_name("table.capped");
+    match interview.answer(name.clone(), text.to_owned(), choices) {
+        Some("maybe") => Ok(false),
+        Some("never") | None => Ok(true),
+        Some(_) => Err(Error(format!("{name} must be maybe or never"))),
+    }
 }
 
 /// Asks about the ids of the list `name`, which has several pages, if those of the `customers` may be only positions.

@@ -164,7 +164,7 @@ impl Open<'_> {
         let has_direction = texts[0].contains("\"{direction}\"");
         for (index, &role) in self.columns.iter().enumerate() {
             let roles = match role {
-                _ if has_direction => vec![role],
+                _ if has_direction && index == 0 => vec![role],
                 "debit" if self.columns.len() > 1 => vec!["debit", "signed_debit"],
                 "debit" => vec!["debit", "amount"],
                 _ => vec!["amount", "debit"],

@@ -56,8 +56,8 @@ impl Tally {
 }
 
 impl Shape {
-    /// The tally of each list that takes several rows on a page of the request with this index, or that of a table which only its count
-    /// can prove whole.
+    /// The tally of each list that takes several rows on a page of the request with this index, or that of a table
+    /// which is to be whole.
     pub fn tallies(&self, request: usize, page: &Page<&[u8]>) -> Result<Vec<Tally>, Unmet> {
         let matched = self.without_tests().match_page(&self.requests[request], page, None)?;
         if let Some((table, (rows, count))) = self.table(request).zip(matched.tally) {
@@ -72,7 +72,7 @@ impl Shape {
                 skips: false,
                 ids: Vec::new(),
             };
-            return Ok(Vec::from_iter((!table.is_partial() && !table.has_balances()).then_some(tally)));
+            return Ok(Vec::from_iter((!table.is_partial()).then_some(tally)));
         }
         let lists = self.lists.iter().enumerate().filter(|(_, list)| list.request == request);
         let tallies = lists.filter(|(_, list)| list.take != Take::One).map(|(index, list)| Tally {

@@ -170,3 +170,27 @@ fn a_list_of_statements_can_be_drafted_to_end_their_series() {
     let template = finish(draft, &[list("Ann", 2), list("Bob", 9)], &said).unwrap();
     assert!(template.shape().unwrap().fields().any(|it| it.name == "file" && !it.is_picked));
 }
+
+#[test]
+fn an_export_that_the_bank_may_cap_is_whole_only_below_the_longest_sample() {
+    let counted = |rows: usize| {
+        format!(
+            "Date,Text,Amount\n2026-11-02,Rent,-700.00\n{}Rows,{rows}\n",
+            "2026-11-03,Pay,900.00\n".repeat(rows - 1)
+        )
+    };
+    let bounded = |rows: usize| {
+        let mut page: Value = payments(rows, 0).parse().unwrap();
+        (page["count"], page["end"]) = ("0.00".into(), format!("{}.00", 900 * rows - 1600).into());
+        page.to_string()
+    };
+    for (page, roles) in
+        [(&counted as &dyn Fn(usize) -> String, "count=below.1.2"), (&bounded, "opening=count; closing=end")]
+    {
+        let drafted = |said: &str| draft(&[page(2), page(5)], &format!("no_payments=none; {roles}; {said}"));
+        let template = drafted("capped=maybe").unwrap();
+        assert!(report(&template, &page(4)).unwrap().whole);
+        assert_refused(report(&template, &page(10)), "there may be more");
+        assert!(report(&drafted("capped=never").unwrap(), &page(10)).unwrap().whole);
+    }
+}

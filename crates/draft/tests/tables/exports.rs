@@ -234,3 +234,44 @@ fn known_issue_a_fixed_offset_misdates_one_hour_of_winter() {
     let template = draft(&pages, &format!("{PLAIN}; utc_offset=-04:00")).unwrap();
     assert_eq!(report(&template, &pages[0]).unwrap().rows[0].date, "2026-11-09", "half past eleven at night");
 }
+
+#[test]
+fn a_fee_goes_out_whichever_way_its_payment_went() {
+    let file = csv(
+        "Date,Text,Amount,Fee,Side / 02,Pay #,900.00,,C / 14,Rent,700.00,,D / 15,Wire,10.00,1.50,D / 16,Gift,1.00,3.00,C",
+    );
+    let said = format!("{PLAIN}; direction=Side; debits=D; credits=C");
+    assert_eq!(
+        totals(&draft(&samples(&file), &format!("{said}; debit=Fee")).unwrap(), &file),
+        "900.00 in, 713.50 out"
+    );
+    assert_refused(draft(&samples(&file), &format!("{said}; amount=Amount+Fee")), "leave a sign");
+}
+
+#[test]
+fn a_payment_from_a_balance_of_zero_cannot_pass_for_that_balance() {
+    let file = csv(
+        "Date,Text,Amount,Balance / 01,Forward,1#.00,1#.00 / 02,Pay,900.00,91#.00 / 14,Rent,-700.00,21#.00",
+    );
+    let template = draft(&samples(&file), "partial=true; balance=Balance; no_payments=Forward").unwrap();
+    let from_zero = |memo: &str| {
+        csv(&format!(
+            "Date,Text,Amount,Balance / 01,Forward,0.00,0.00 / 02,{memo},-3000.00,-3000.00 / 03,Pay,900.00,-2100.00"
+        ))
+    };
+    assert_eq!(totals(&template, &from_zero("Casino")), "900.00 in, 3000.00 out");
+    assert_refused(report(&template, &from_zero("Forward")), "either may be a payment");
+}
+
+#[test]
+fn only_a_balance_before_it_confirms_a_refund_among_the_debits() {
+    let file = |rows: &str| csv(&format!("Date,Text,Out,In,Balance / {rows}"));
+    let sample = file("02,Pay,,900.00,91#.00 / 14,Rent,700.00,,21#.00");
+    let template =
+        draft(&samples(&sample), &format!("{PLAIN}; amount=In; debit=Out; balance=Balance")).unwrap();
+    assert_eq!(
+        totals(&template, &file("02,Pay,,900.00,910.00 / 03,Refund,-5.00,,915.00")),
+        "905.00 in, 0.00 out"
+    );
+    assert_refused(report(&template, &file("02,Fee,-500.00,,10.00 / 03,Pay,,900.00,910.00")), "another sign");
+}

@@ -78,13 +78,18 @@ impl Table {
         let rows = || pages.iter().flat_map(|page| &page.rows);
         let mut lines: BTreeMap<String, usize> = BTreeMap::new();
         rows().filter(|row| row.is_line()).for_each(|row| *lines.entry(wording(&row.memo)).or_default() += 1);
-        // Only the bank can sign a balance, so its sums confirm a refund among the debits.
-        let has_sums =
-            self.has_balances() && !self.is_partial || rows().filter(|row| row.balance.is_some()).count() > 1;
+        // The bank's balances confirm a refund among the debits, unless none stands before it, or none is the first.
+        let balances = BTreeSet::from_iter(rows().filter_map(|row| row.balance));
+        let follows = |row: &TableRow| {
+            row.balance.is_some_and(|it| row.amount != 0 && balances.contains(&(it - row.amount)))
+        };
+        let has_first = rows().any(|row| row.balance.is_some() && row.amount != 0 && !follows(row));
+        let is_confirmed =
+            |row: &TableRow| self.has_balances() && !self.is_partial || has_first && follows(row);
         let flaw = |row: &TableRow| match row.flaw {
             // A payer chooses a memo.
             _ if row.kind == RowKind::Worded && lines[&wording(&row.memo)] > 1 => Some(Flaw::Line),
-            Some(Flaw::Sign) if has_sums => None,
+            Some(Flaw::Sign) if is_confirmed(row) => None,
             flaw => flaw,
         };
         let flawed = (1..).zip(rows()).find_map(|(number, row)| Some(Gap::Row(number, flaw(row)?)));

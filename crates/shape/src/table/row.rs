@@ -17,7 +17,7 @@ pub enum RowKind {
     Payment,
     /// Its status says that it didn't.
     Unmoved,
-    /// It has the words of a line such as a balance, and no amount but that balance.
+    /// It has the words of a line such as a balance, and no amount.
     Line,
     /// It has those words, and an amount that could be a payment's.
     Worded,
@@ -102,23 +102,21 @@ impl Values<'_> {
     }
 
     fn kind_of_line(&self) -> RowKind {
-        let size = |(_, text): (&Json, String)| self.table.amounts.read(&text).map(|it| it.units.abs());
-        let balance = self.of(Role::Balance).next().and_then(size);
-        let mut sizes = MONEY.into_iter().flat_map(|role| self.of(role)).map(size);
-        match sizes.all(|size| size.is_some() && (size == Some(0) || size == balance)) {
+        let mut amounts = MONEY.into_iter().flat_map(|role| self.of(role));
+        match amounts.all(|(_, text)| self.table.amounts.read(&text).is_some_and(|it| it.units == 0)) {
             true => RowKind::Line,
             false => RowKind::Worded,
         }
     }
 
     fn amount(&self) -> Result<(i128, Option<Flaw>), Unmet> {
-        let (mut amount, mut flaw, mut is_blank) = (0, None, true);
+        let (mut amount, mut charges, mut flaw, mut is_blank) = (0, 0, None, true);
         for role in MONEY {
             for read in self.read(role, |text| self.table.amounts.read(text))? {
                 is_blank = false;
                 let Some(Units { units, is_cut }) = read else { continue };
                 let units = if role == Role::Debit { -units } else { units };
-                amount += units;
+                *if role == Role::Amount { &mut amount } else { &mut charges } += units;
                 // Only a row's lone amount can say by its sign which way the money went.
                 let is_turned = units > 0
                     && (role == Role::SignedDebit || role == Role::Debit && self.part.amounts() > 1);
@@ -130,15 +128,17 @@ impl Values<'_> {
             return Err(self.unmet(*role, self.json, Fault::Missing));
         }
         let is_unread = |(place, _): &(String, Role)| {
-            at(self.json, place).map_or(amount == 0, |json| !matches!(json.inside, Inside::Nothing))
+            at(self.json, place)
+                .map_or(amount == 0 && charges == 0, |json| !matches!(json.inside, Inside::Nothing))
         };
         flaw = places.any(is_unread).then_some(Flaw::Unread).or(flaw);
         let is_out = self.word(Role::Direction, &self.table.directions, |it| it.copied())?;
         // A sign beside a word could repeat it or reverse it.
-        if is_out.is_some() && amount < 0 {
+        if is_out.is_some() && (amount < 0 || charges < 0 && !self.part.has(Role::Amount)) {
             return Err(self.unmet(Role::Direction, self.json, Fault::Differs));
         }
-        Ok((if is_out == Some(true) { -amount } else { amount }, flaw))
+        // A fee goes out whichever way its payment went.
+        Ok((if is_out == Some(true) { -amount } else { amount } + charges, flaw))
     }
 
     /// The balance with this role, which is below zero if it is owed.
