@@ -36,8 +36,6 @@ function drawAnew(screen: FlowScreen, onPress: (button: Button, isChecked: boole
   const buttons = screen.buttons.map((button) => {
     const onclick = () => {
       const check = document.querySelector("input");
-      // The buttons stick to the window's edge, where they may cover the box.
-      if (button.needsCheck && !check!.checked) check!.scrollIntoView({ block: "center" });
       if (!button.needsCheck || check!.reportValidity()) onPress(button, check?.checked ?? false);
     };
     return h("button", { type: "button", className: button.isPrimary ? "primary" : "", onclick }, button.label);

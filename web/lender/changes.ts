@@ -35,7 +35,7 @@ function inPlace(
     h("h3", {}, foreign(sentence)),
     h("p", "place", ...parts.map((part) => part || undefined)),
     markup !== "" && h("code", "quiet", foreign(markup)),
-    ...cautions.map((caution) => h("p", {}, caution)),
+    ...cautions.map((caution) => h("p", {}, foreign(caution))),
     ...more,
   );
 }
@@ -80,7 +80,12 @@ export function accepted(own: Own[], withdraw: (amendment: string) => void): Chi
   const draw = ({ amendment, changes }: Own) => {
     const base64 = btoa(String.fromCodePoint(...new TextEncoder().encode(amendment)));
     const button = h("button", { type: "button", onclick: () => withdraw(amendment) }, "Withdraw");
-    const presses = h("p", "place", button, fileLink("Save for a colleague", { extension: "json", base64 }));
+    const presses = h(
+      "p",
+      "place",
+      button,
+      fileLink("Save for a colleague", { name: "amendment", extension: "json", base64 }),
+    );
     return changes.map((change) => inPlace({ ...change, cautions: [] }, presses));
   };
   const summary = h("summary", {}, `Changes that you have accepted: ${own.length}`);

@@ -12,7 +12,7 @@ interface Kept {
 
 const store = createStore("blindnotary-lender", "files");
 
-/** Has a message whenever another tab has stored a file. */
+/** Has a message whenever another tab has stored a file, or has signed or withdrawn an amendment. */
 export const otherTabs = new BroadcastChannel("blindnotary-lender");
 
 /** Files under one name, which other tabs of the page may add to. */

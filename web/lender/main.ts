@@ -41,6 +41,8 @@ let unread: File[];
 /** No verdict comes before the files of other visits and tabs are here, or before this one's are stored. */
 let stored: Promise<unknown> = Promise.resolve();
 let latest = 0;
+/** The amendments of this page under which the verdict was reached. */
+let signed: string[] = [];
 /** The officer's key for amendments. */
 let key: File | undefined;
 
@@ -97,11 +99,11 @@ function chooseKey(file: File): void {
 }
 
 async function accept(change: Change): Promise<void> {
-  const signed = await verifier.accept(change, key!);
-  if (signed.failure) key = undefined;
-  else await keep(signed.value);
+  const made = await verifier.accept(change, key!);
+  if (made.failure) key = undefined;
+  else await keep(made.value);
   await check();
-  if (signed.failure) result.prepend(notice("bad", "Nothing was accepted", sentence(signed.failure.message)));
+  if (made.failure) result.prepend(notice("bad", "Nothing was accepted", sentence(made.failure.message)));
 }
 
 function withdraw(amendment: string): void {
@@ -136,8 +138,9 @@ async function check(pauseMs = 0): Promise<void> {
   await pause(pauseMs);
   await inTurn(recall);
   const given = await asGiven(files);
+  signed = await signedHere();
   if (turn !== latest) return;
-  const outcome = await verifier.verify(builtIn, given, asked, await signedHere());
+  const outcome = await verifier.verify(builtIn, given, asked, signed);
   if (turn !== latest) return;
   if (outcome.failure?.changes) noteArrival();
   const presses = {
@@ -207,6 +210,15 @@ async function recall(): Promise<void> {
   take({ crl: [...crl, ...files.crl], unused: [...stray, ...files.unused] });
 }
 
+/** Takes in what other tabs have done. */
+async function catchUp(): Promise<void> {
+  await inTurn(recall);
+  const now = await signedHere();
+  if (now.join() === signed.join()) return;
+  signed = now;
+  await check();
+}
+
 const take = watchFiles((...given) => {
   // The last proof's arrival must not make an old one pass.
   if (files?.proof.length && given[0].proof[0] !== files.proof[0]) arrival.value = "";
@@ -229,7 +241,7 @@ form.onsubmit = (event) => event.preventDefault();
 // The fields are emptied only after this event.
 form.onreset = () => void setTimeout(() => take("none"));
 // Pages that were opened from disk may not hear each other.
-otherTabs.onmessage = document.onvisibilitychange = window.onfocus = () => void inTurn(recall);
+otherTabs.onmessage = document.onvisibilitychange = window.onfocus = () => void catchUp();
 void inTurn(recall);
 take("none");
 fill(byId("div", "fleets"), ...describeFleets(fleets));

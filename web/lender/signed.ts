@@ -2,6 +2,8 @@
 
 import { createStore, del, entries, set } from "idb-keyval";
 
+import { otherTabs } from "./kept.js";
+
 const store = createStore("blindnotary-amendments", "amendments");
 /** Those that the browser wouldn't store. */
 const unstored = new Set<string>();
@@ -14,8 +16,10 @@ export async function signedHere(): Promise<string[]> {
 
 export async function keep(amendment: string): Promise<void> {
   await set(amendment, true, store).catch(() => unstored.add(amendment));
+  otherTabs.postMessage("signed");
 }
 
 export async function forget(amendment: string): Promise<void> {
   if (!unstored.delete(amendment)) await del(amendment, store);
+  otherTabs.postMessage("signed");
 }

@@ -73,6 +73,7 @@ for (const brand of BRANDS) {
       assert.ok(await flow.$eval("input", isInSight), "the buttons cover the box that must be ticked");
       await look(flow, `${brand}-codes`);
       await press(flow, "I agree to show these codes");
+      assert.doesNotMatch((await flow.evaluate("savedAs")) as string, /^document\./);
       await press(flow, "Share");
       const expected = { trust: demo.read("trust.json"), template, bind: LOAN, cacert: demo.read("ca.pem") };
       const { fields } = await verify((await answer()).proof!, { ...expected, inspect: true });
@@ -96,7 +97,7 @@ for (const brand of BRANDS) {
       assert.doesNotMatch(await see(flow, "The whole document (PDF, 1 KB)"), /%PDF|3da0d377|codes/);
       await flow.evaluate(`{
         URL.createObjectURL = (blob) => ((window.saved = blob), "#");
-        HTMLAnchorElement.prototype.click = () => {};
+        HTMLAnchorElement.prototype.click = function () { window.savedAs = this.download };
       }`);
       await press(flow, "Read a copy of");
       assert.equal(

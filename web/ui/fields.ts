@@ -63,10 +63,14 @@ export function provedValues({
       scoped(name, shown(value)),
     ]),
     ...tables.map((it): [Child, Child] => [foreign(it.label), h("div", {}, bound(it.summary), rowsOf(it))]),
-    ...documents.map((it): [Child, Child] => [
-      foreign(it.label),
-      h("span", {}, bound(`The whole document (${it.summary})`), " ", fileLink("Read a copy", it)),
-    ]),
+    ...documents.map(({ label, summary, extension, base64 }): [Child, Child] => {
+      // A spreadsheet would run a payer's memo as a formula.
+      const copy = { name: label, extension: extension === "csv" ? "txt" : extension, base64 };
+      return [
+        foreign(label),
+        h("span", {}, bound(`The whole document (${summary})`), " ", fileLink("Read a copy", copy)),
+      ];
+    }),
     ...[...claims].map(([name, claim]): [Child, Child] => {
       const words = claim.replace(/(?<=at (?:least|most) -?)\d+/g, grouped);
       return [label(name), scoped(name, bound(words))];

@@ -119,7 +119,7 @@ impl Flags {
         } else {
             output.note(briefly(view));
         }
-        for Account { pick: (field, index), text, is_taken } in view.accounts() {
+        for Account { pick: (field, index), text, is_taken, .. } in view.accounts() {
             let which = if *is_taken {
                 "This proof takes".to_owned()
             } else {

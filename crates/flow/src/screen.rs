@@ -68,8 +68,8 @@ pub enum Block {
     Check { label: String },
     /// Other people's text, in letters of one width.
     Code { text: String },
-    /// A link with this label, which gives the borrower a copy of a file. A host that can't save files leaves it out.
-    File { label: String, extension: String, base64: String },
+    /// A link with this label, which saves a copy of a file under this name. A host that can't save files leaves it out.
+    File { label: String, name: String, extension: String, base64: String },
     /// All that a proof holds, as `verify` reports it.
     Report {
         #[cfg_attr(feature = "typescript", ts(as = "blindnotary_proof::Report"))]

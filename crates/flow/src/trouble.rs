@@ -114,6 +114,7 @@ impl From<&Mismatch> for Departure {
 }
 
 /// A trouble, with all that its screen is made from.
+#[derive(Clone)]
 pub(crate) struct Diagnosis {
     pub trouble: Trouble,
     /// What the borrower may tell the marketplace.
@@ -121,6 +122,10 @@ pub(crate) struct Diagnosis {
     pub mismatch: Option<Departure>,
     /// The template's field that it is about.
     pub field: Option<String>,
+    /// Whether the borrower may have no account at the place that was picked.
+    pub lacks_row: bool,
+    /// Whether a request may have reached the bank that can't be sent again.
+    pub follows_delivery: bool,
     /// The technical cause.
     pub detail: String,
 }
@@ -158,7 +163,9 @@ impl Failure {
                 .report()
                 .filter(|_| template.is_some() && !may_tell_of_bound && self.kind != "credential"),
             mismatch: self.mismatch,
-            field: self.field.or_else(|| only_tested_field(template?)),
+            field: self.field,
+            lacks_row: self.kind == "usage",
+            follows_delivery: self.follows_delivery,
             detail: self.message,
         }
     }
@@ -198,16 +205,18 @@ impl Failure {
     }
 }
 
-/// The name of the field of a template's shape that has tests, if only one has.
-fn only_tested_field(template: &Template) -> Option<String> {
-    let mut tested = template.shape()?.fields().filter(|field| field.is_tested());
-    tested.next().filter(|_| tested.next().is_none()).map(|field| field.name)
-}
-
 impl Trouble {
     /// This trouble, where the flow has found it by itself.
     pub(crate) fn because(self, detail: impl Into<String>) -> Diagnosis {
-        Diagnosis { trouble: self, report: self.report(), mismatch: None, field: None, detail: detail.into() }
+        Diagnosis {
+            trouble: self,
+            report: self.report(),
+            mismatch: None,
+            field: None,
+            lacks_row: false,
+            follows_delivery: false,
+            detail: detail.into(),
+        }
     }
 
     /// What the borrower can do besides reporting it or leaving, best first.

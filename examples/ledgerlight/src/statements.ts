@@ -19,7 +19,14 @@ export function statementsOf({ tables = [], documents = [], cautions }: Verified
   return documents.length > 0 ? { tables, files, cautions } : undefined;
 }
 
-function tableCard({ label, summary, whole, account, money_in, money_out, rows }: Table): Html {
+/** A row's cells, but for those that are `known` already. */
+function named(cells: Table["rows"][number]["cells"], ...known: (string | null)[]): Html {
+  const others = Object.entries(cells).filter(([, text]) => !known.includes(text));
+  return html`<small>${foreign(others.map(([name, text]) => `${name}: ${text}`).join(", "))}</small>`;
+}
+
+/** A table that an earlier release stored has no `uncounted`. */
+function tableCard({ label, summary, whole, account, money_in, money_out, rows, uncounted = [] }: Table): Html {
   return html`<article class="card ${whole ? "good" : "bad"}">
     <b>${foreign(label)}</b>
     <p>${summary}</p>
@@ -35,16 +42,17 @@ function tableCard({ label, summary, whole, account, money_in, money_out, rows }
       </thead>
       <tbody>
         ${rows.map(
-          ({ date, memo, amount, balance }) =>
+          ({ date, memo, amount, balance, cells }) =>
             html`<tr>
               <td>${date}</td>
-              <td>${foreign(memo)}</td>
+              <td>${named(cells, date, memo, amount, balance)}<br />${foreign(memo)}</td>
               <td>${amount}</td>
               <td>${balance}</td>
             </tr>`,
         )}
       </tbody>
     </table>
+    ${uncounted.map((cells) => html`<p>Not counted: ${named(cells)}</p>`)}
   </article>`;
 }
 

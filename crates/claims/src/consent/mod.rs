@@ -93,7 +93,8 @@ impl Contents {
     ) -> Result<()> {
         // Having called a value no secret, the borrower isn't asked about it again.
         items.retain(|item| !sent.is_released(item, given.no_secrets));
-        self.needs_consent = items.into_iter().map(ConsentItem::shortened).collect();
+        let is_shaped = self.established.is_some();
+        self.needs_consent = items.into_iter().map(|item| item.shortened(is_shaped)).collect();
         if given.will_review { Ok(()) } else { self.check_consent(given.agree) }
     }
 
@@ -138,9 +139,11 @@ impl ConsentItem {
         Self { kind, about: about.into(), text: text.into() }
     }
 
-    fn shortened(self) -> Self {
-        // A template could put its guess in the part that is cut, and nothing else shows a borrower all of an edit.
-        let is_whole = matches!(self.kind, ConsentKind::Layout | ConsentKind::Test | ConsentKind::Edit);
+    fn shortened(self, is_shaped: bool) -> Self {
+        // A template could put its guess in the part that is cut, and nothing else shows a borrower all of an edit,
+        // or of what lies beside a shape's document.
+        let is_whole = matches!(self.kind, ConsentKind::Layout | ConsentKind::Test | ConsentKind::Edit)
+            || (is_shaped && matches!(self.kind, ConsentKind::Extra | ConsentKind::Document));
         let end = self.text.char_indices().nth(MOST_CHARACTERS).filter(|_| !is_whole);
         let Some((end, _)) = end else { return self };
         let (start, rest) = self.text.split_at(end);

@@ -18,6 +18,8 @@ pub(super) type Row = BTreeMap<String, Found>;
 pub struct Account {
     /// The entry of [`Choices::picks`](crate::Choices) that takes it.
     pub pick: (String, usize),
+    /// What tells it from the others in a later fetch too: its ids, or without any all its values.
+    pub id: String,
     /// Its values, in words. They aren't escaped.
     pub text: String,
     /// Whether this proof takes it.
@@ -82,7 +84,11 @@ impl Pages<'_> {
                 let text = |(name, it): (&String, _)| {
                     format!("{}: {}", self.template.label(name), self.shape.text_of(name, it))
                 };
+                let is_id = |name: &str| self.shape.fields().any(|it| it.name == name && it.is_id);
+                let has_id = row.keys().any(|name| is_id(name));
+                let id = row.iter().filter(|it| !has_id || is_id(it.0)).map(|it| it.1.spelling.as_str());
                 Account {
+                    id: Vec::from_iter(id).join("\n"),
                     pick: (row.keys().next().cloned().unwrap_or_default(), index),
                     text: Vec::from_iter(row.iter().map(text)).join(", "),
                     is_taken: is_taken(row),

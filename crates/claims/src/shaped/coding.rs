@@ -33,6 +33,15 @@ pub(super) fn inflate(body: Vec<u8>, codings: &[String]) -> Result<Vec<u8>> {
     inflated.map_err(|error| error.because("compressed"))
 }
 
+/// The file's name and comment in the header of a `body` in gzip. A proof discloses them, but they inflate to nothing.
+pub(super) fn gzip_label(body: &[u8]) -> Option<String> {
+    let decoder = flate2::bufread::GzDecoder::new(body);
+    let header = decoder.header()?;
+    let parts = [header.filename(), header.comment(), header.extra()].into_iter().flatten();
+    let parts = Vec::from_iter(parts.map(String::from_utf8_lossy));
+    (!parts.is_empty()).then(|| parts.join(" | "))
+}
+
 fn from_zstd(mut body: &[u8]) -> Result<Vec<u8>> {
     let damaged = |error: &dyn std::fmt::Display| {
         Kind::Response.error(format_args!("the compressed body is damaged: {error}"))

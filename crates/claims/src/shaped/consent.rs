@@ -1,14 +1,14 @@
 //! What a proof of format 5 tells its lender, judged for the borrower: no secret is shown or tested, and each test and
-//! each shown text needs consent.
+//! each shown text needs consent. Consent is given by an item's text, so that must say all that the lender learns.
 
 use std::collections::HashSet;
 
 use blindnotary_template::{
-    Template,
+    Request, Template,
     shape::{self, Confirmed, Document, Fields, NewName, Shape, Unmet, outline::Placed},
 };
 
-use super::{changes, documents::summary, framing::Head, open_heads::OpenHead, plan::Plan};
+use super::{TableReport, changes, documents::summary, framing::Head, open_heads::OpenHead, plan::Plan};
 use crate::{
     ConsentItem, ConsentKind, Contents,
     consent::{Given, SentValues, digest, files},
@@ -36,7 +36,26 @@ pub(super) fn check(
         headers: heads.flat_map(|head| &head.headers).map(|header| header.value.clone()).collect(),
     };
     let items = items(template, told, &plan.secrets, given.no_secrets)?;
-    contents.ask(items.into_iter().chain(plan.uncovered.iter().cloned()).collect(), &plan.secrets, given)
+    let labels = contents.views.iter().filter_map(|view| view.gzip_label.as_ref());
+    let labels =
+        labels.map(|text| ConsentItem::new(ConsentKind::Extra, "the label of a compressed document", text));
+    let tables = contents.tables().iter().map(of_table);
+    let all = items.into_iter().chain(labels).chain(tables).chain(plan.uncovered.iter().cloned()).collect();
+    contents.ask(all, &plan.secrets, given)
+}
+
+/// What a table's pages hold. A proof shows them whole, whatever it hides of the same values elsewhere.
+fn of_table(table: &TableReport) -> ConsentItem {
+    let columns = table.columns();
+    let account = table.account.as_ref().map(|it| format!("the account {it}"));
+    let cells = (!columns.is_empty()).then(|| format!("each row's {}", columns.join(", ")));
+    let parts = Vec::from_iter([account, cells, Some("all else on its pages".into())].into_iter().flatten());
+    ConsentItem::new(ConsentKind::Document, format!("what {} holds", table.label), parts.join("; "))
+}
+
+/// A change as a proof states it.
+fn stated(NewName { name, place }: &NewName) -> String {
+    format!("{name} at {place}")
 }
 
 /// The values that a proof shows or tests.
@@ -77,12 +96,10 @@ pub(super) fn of_outlines(
     pages: &shape::Pages,
 ) -> std::result::Result<Vec<ConsentItem>, Unmet> {
     let edit = |it: &Placed| {
-        let markup = Some(it.edit.change.markup()).filter(|own| !own.is_empty()).unwrap_or(&it.old);
-        ConsentItem::new(
-            ConsentKind::Edit,
-            format!("that your page {}", changes::of_edit(it).sentence),
-            markup,
-        )
+        let old =
+            if it.old.is_empty() { String::new() } else { format!(", where the template has {}", it.old) };
+        let about = format!("that your page {}", changes::of_edit(it).sentence);
+        ConsentItem::new(ConsentKind::Edit, about, stated(&it.edit.name()) + &old)
     };
     let mut items = Vec::from_iter(shape.edits().map(edit));
     let mut confirmed = Vec::new();
@@ -137,7 +154,10 @@ pub(super) fn items(
         let values = told.fields.iter().flat_map(|fields| fields.get(&field.name)).flatten();
         if field.show {
             let about = format!("the text of {label}");
-            let texts = values.clone().map(|found| shape.text_of(&field.name, found));
+            // Consent to one field's "Yes" is none to another's.
+            let has_twin = shape.fields().any(|it| it.show && it.kind == field.kind && it.name != field.name);
+            let name = if has_twin { format!("{} = ", field.name) } else { String::new() };
+            let texts = values.clone().map(|found| format!("{name}{}", shape.text_of(&field.name, found)));
             items.extend(texts.map(|text| ConsentItem::new(ConsentKind::Text, &about, text)));
             shown.extend(values.map(searchable));
         } else if !field.is_id {
@@ -152,18 +172,22 @@ pub(super) fn items(
         let says_more = field.is_tested() || !field.show;
         items.extend(says_more.then(|| ConsentItem::new(ConsentKind::Test, about, &field.sentence)));
     }
+    for page in template.requests().iter().flat_map(Request::renewals).filter_map(|it| it.page.as_ref()) {
+        let text = format!("{} at {}", page.after, page.request.url());
+        items.push(ConsentItem::new(ConsentKind::Test, "that your page with a token has this text", text));
+    }
     for (name, value) in &told.holes {
         items.push(ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value));
         shown.push(value.clone());
     }
     items.extend_from_slice(told.of_outlines);
-    shown.extend(told.of_outlines.iter().filter(|it| it.kind == ConsentKind::Edit).map(|it| it.text.clone()));
+    shown.extend(told.ignored.iter().filter_map(NewName::edit).map(|it| it.change.markup().to_owned()));
     for new in told.ignored.iter().filter(|it| it.edit().is_none()) {
         let change = changes::of_name(shape, new);
         items.push(ConsentItem::new(
             ConsentKind::Extra,
             format!("that your page {}", change.sentence),
-            &new.name,
+            stated(new),
         ));
         shown.push(new.name.clone());
     }
@@ -188,6 +212,14 @@ pub(super) fn items(
         unpacked.extend(files::unpacked(bytes, no_secrets)?);
     }
     let mut headers = told.headers;
+    let mut seen = HashSet::new();
+    let is_stated = |line: &str| {
+        line.split_once(':').is_some_and(|it| headers.iter().any(|value| value.trim() == it.1.trim()))
+    };
+    let rest = told.open_heads.iter().flat_map(|head| [&head.status_line].into_iter().chain(&head.usual));
+    let rest = Vec::from_iter(rest.map(String::as_str).filter(|line| !is_stated(line) && seen.insert(*line)));
+    let about = "these status lines, types and ages, which the server sent beside a document";
+    items.extend((!rest.is_empty()).then(|| ConsentItem::new(ConsentKind::Extra, about, rest.join(" | "))));
     for head in told.open_heads {
         let lines = Vec::from_iter(head.further.iter().map(|(name, value)| format!("{name}: {value}")));
         let about = "these headers, which the server sent beside a document";

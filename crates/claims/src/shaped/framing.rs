@@ -12,7 +12,7 @@ use blindnotary_template::{
 use blindnotary_zk::relation::{Automaton, Shape};
 use serde::{Deserialize, Serialize};
 
-use super::coding::{check_inflated, inflate};
+use super::coding::{check_inflated, gzip_label, inflate};
 use crate::{
     completeness::MAY_GO_ON,
     error::{Error, Kind, Result},
@@ -141,6 +141,8 @@ pub struct Response {
     pub body: Vec<Range<usize>>,
     /// The body without framing or compression, if it is disclosed. It then has no pieces for a reader.
     pub document: Option<Vec<u8>>,
+    /// What its compression says of that document.
+    pub gzip_label: Option<String>,
     /// The lines after the last chunk, without the empty one.
     pub trailers: Range<usize>,
     /// Whether it is a document that may be longer than its Content-Length. What follows may then be its memo.
@@ -298,10 +300,11 @@ impl Stream<'_> {
                     return Err(Kind::Response.error(problem).because("end"));
                 }
             };
-            let mut document = None;
+            let (mut document, mut label) = (None, None);
             if let Some(kind) = own.document {
-                let bytes =
-                    inflate(body.iter().flat_map(|it| &self.data[it.clone()]).copied().collect(), &codings)?;
+                let packed = Vec::from_iter(body.iter().flat_map(|it| &self.data[it.clone()]).copied());
+                label = gzip_label(&packed);
+                let bytes = inflate(packed, &codings)?;
                 inflated += bytes.len();
                 check_inflated(inflated)?;
                 if !matches!(framing, Framing::Length(_)) && !kind.shows_end(&bytes) {
@@ -334,7 +337,15 @@ impl Stream<'_> {
                 walker.end(self.has_marker, may_lack_answer)?;
             }
             body.retain(|_| document.is_none());
-            walker.layout.responses.push(Response { stated, head, body, document, trailers, may_go_on });
+            walker.layout.responses.push(Response {
+                stated,
+                head,
+                body,
+                document,
+                gzip_label: label,
+                trailers,
+                may_go_on,
+            });
         }
         Ok(walker.layout)
     }

@@ -328,10 +328,12 @@ impl<'a> Reader<'a> {
                 let agree = copies.all(|copy| copy.body() == Some(document));
                 Kind::Selector.unless(agree, "two fetches of the document differ")?;
                 view.show_document(document);
+                view.gzip_label.clone_from(&response.gzip_label);
             }
             open_heads.iter().for_each(|heads| view.show_head(&heads[position]));
             view.fetch = Fetch { request: group[position], session: index, position };
             view.copy = fetch;
+            view.origin = request.origin();
             view.is_document = self.shape.document(request.origin()).is_some();
             view.may_go_on = response.may_go_on;
             self.views.push(view);

@@ -212,6 +212,21 @@ impl TableReport {
     /// Its rows as CSV. A text that a spreadsheet would run as a formula gets an apostrophe before it, also after a
     /// character at which some spreadsheet would cut the cell.
     pub fn to_csv(&self) -> String {
+        self.csv_with(&[], &[])
+    }
+
+    /// Like [`TableReport::to_csv`], with every cell as the bank spells it, and with the uncounted rows.
+    pub fn to_full_csv(&self) -> String {
+        self.csv_with(&self.columns(), &self.uncounted)
+    }
+
+    /// The name of each cell that any row has.
+    pub(crate) fn columns(&self) -> Vec<&str> {
+        let all = self.rows.iter().map(|row| &row.cells).chain(&self.uncounted);
+        Vec::from_iter(BTreeSet::from_iter(all.flat_map(BTreeMap::keys).map(String::as_str)))
+    }
+
+    fn csv_with(&self, columns: &[&str], uncounted: &[BTreeMap<String, String>]) -> String {
         let cell = |text: &str| {
             let guarded = text.split_inclusive([';', ',', '\t', '\r', '\n']).flat_map(|piece| {
                 let start = piece.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
@@ -226,11 +241,19 @@ impl TableReport {
             });
             format!("\"{}\"", String::from_iter(guarded).replace('"', "\"\""))
         };
-        let line = |RowReport { id, date, amount, memo, balance, .. }: &RowReport| {
-            let [id, balance] = [id, balance].map(|it| it.as_deref().unwrap_or_default());
-            format!("{date},{amount},{balance},{},{}\r\n", cell(memo), cell(id))
+        let more = |cells: &BTreeMap<String, String>| {
+            String::from_iter(
+                columns.iter().map(|&it| format!(",{}", cell(cells.get(it).map_or("", String::as_str)))),
+            )
         };
-        "date,amount,balance,memo,id\r\n".to_owned() + &String::from_iter(self.rows.iter().map(line))
+        let line = |RowReport { id, date, amount, memo, balance, cells, .. }: &RowReport| {
+            let [id, balance] = [id, balance].map(|it| it.as_deref().unwrap_or_default());
+            format!("{date},{amount},{balance},{},{}{}\r\n", cell(memo), cell(id), more(cells))
+        };
+        let titles = String::from_iter(columns.iter().map(|it| format!(",{}", cell(it))));
+        let lines =
+            self.rows.iter().map(line).chain(uncounted.iter().map(|it| format!(",,,,{}\r\n", more(it))));
+        format!("date,amount,balance,memo,id{titles}\r\n{}", String::from_iter(lines))
     }
 
     /// Fails unless it is whole, or at worst lacks rows and its template says that it may be partial.

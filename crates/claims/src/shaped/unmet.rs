@@ -61,7 +61,12 @@ fn mismatch(unmet: &Unmet) -> Error {
 /// Names the condition at `place`, as the borrower is asked to agree to it.
 fn failed_condition(template: &Template, shape: &Shape, place: &str) -> Error {
     let error = |text: String| Kind::Selector.error(format_args!("your page doesn't show that {text}"));
-    let names = shape.tested_around(place);
+    let mut names = shape.tested_around(place);
+    // A page with no test of its own fails none of another page's.
+    let origin = place.strip_prefix("/requests/").and_then(|it| it.split('/').next()?.parse::<usize>().ok());
+    names.retain(|name| {
+        shape.fields().any(|it| it.name == *name && origin.is_none_or(|own| it.requests.contains(&own)))
+    });
     let has_field = |text: &str| names.iter().any(|name| text.contains(&format!("{{{name}}}")));
     if let Some((_, value)) = shape.constants().iter().find(|(at, value)| at == place && !has_field(value)) {
         return error(format!("{} is {value}", place.rsplit('/').next().unwrap_or_default()));

@@ -64,6 +64,8 @@ pub struct View {
     pub(crate) copy: usize,
     /// Whether its body is a file, which a report has apart.
     pub(crate) is_document: bool,
+    /// The name and the comment that such a file has in gzip.
+    pub(crate) gzip_label: Option<String>,
     bind: Option<String>,
     fields: Fields,
     layout: Request,
@@ -155,6 +157,7 @@ impl View {
             origin: 0,
             copy: 0,
             is_document: false,
+            gzip_label: None,
             has_lone_login: false,
             may_go_on: false,
             peer: None,

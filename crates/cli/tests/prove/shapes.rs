@@ -121,7 +121,7 @@ fn a_changed_page_is_proved_with_consent_and_amended_and_a_broken_one_is_reporte
     stage.write("template.json", &signed.to_json());
     let refusal = stage
         .prove_template_unagreed(&["--var", &stage.token_flag(), "--keep", "kept"])
-        .refused(1, "\"visit:{value}\"");
+        .refused(1, "\"visit:{value} at /requests/0/json\"");
     let digest = &refusal["message"].as_str().unwrap().split("--agree ").nth(1).unwrap()[..16];
     stage.run(&["disclose", "kept", "-o", "page.proof", "--agree", digest]).ok();
 

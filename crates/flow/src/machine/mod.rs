@@ -9,6 +9,7 @@
 //!
 //! A template with a POST stops at `Approving` before each proof. Each file here has the transitions of one stretch of that way.
 
+mod accounts;
 mod approval;
 mod delivery;
 mod proving;
@@ -22,9 +23,9 @@ use std::{sync::Arc, time::Duration};
 use blindnotary_client::AttemptId;
 use blindnotary_template::Values;
 
-use self::{delivery::Delivering, proving::Attempts, reviewing::Review, watching::Watch};
+use self::{accounts::Picking, delivery::Delivering, proving::Attempts, reviewing::Review, watching::Watch};
 use crate::{
-    Action, Choice, Delivery, Event, FailureReport, HostKind, Screen, Sockets, Start, Trouble,
+    AccountIndex, Action, Choice, Delivery, Event, FailureReport, HostKind, Screen, Sockets, Start, Trouble,
     ask::Accepted,
     bank::Bank,
     login::Login,
@@ -276,7 +277,9 @@ impl Machine {
         if !buttons.any(|button| button.choice == choice && (is_checked || !button.needs_check)) {
             return;
         }
-        self.attempts.pick.take_if(|_| choice == Choice::Another);
+        if choice == Choice::Another {
+            self.attempts.picking = Picking::default();
+        }
         self.takes_presses = choice == Choice::ShowBank || matches!(self.phase, Phase::Delivering(_));
         match (choice, &self.phase, &self.accepted.clone()) {
             (Choice::Leave | Choice::Update, ..) => self.close(choice == Choice::Update),
@@ -295,12 +298,14 @@ impl Machine {
             (Choice::Report, Phase::Troubled(Some(report)), _) => {
                 self.deliver(Delivery::Report(report.clone()))
             }
-            (Choice::Report | Choice::Share | Choice::Account(_), ..) => {}
+            (Choice::Account(AccountIndex(index)), _, Some(accepted)) => self.try_account(accepted, index),
+            (Choice::Report | Choice::Share, ..) => {}
         }
     }
 
     /// Shows a trouble that the flow may yet get past.
-    fn explain(&mut self, accepted: &Accepted, mut diagnosis: Diagnosis) {
+    fn explain(&mut self, accepted: &Accepted, diagnosis: Diagnosis) {
+        let Some((mut diagnosis, next_account)) = self.after_account(accepted, diagnosis) else { return };
         // Once may be maintenance or a spent token. Twice running points to the relay's address.
         let is_turned_away = diagnosis.trouble == Trouble::TurnedAway;
         let is_again =
@@ -314,7 +319,8 @@ impl Machine {
         let report = diagnosis.report.map(|failure| FailureReport { template, failure, mismatch, attempt });
         self.phase = Phase::Troubled(report);
         self.act(Action::Raise);
-        self.show(self.names.trouble(&diagnosis, Some(&accepted.template), diagnosis.trouble.remedies()));
+        let remedies = Vec::from_iter(diagnosis.trouble.remedies().iter().copied().chain(next_account));
+        self.show(self.names.trouble(&diagnosis, Some(&accepted.template), &remedies));
     }
 
     /// Shows a trouble after which the borrower can only leave.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use blindnotary_client::{Advice, AttemptId, Party};
 use sha2::{Digest, Sha256};
 
-use super::{Finished, Machine, News, Order, Output, Phase, resting::Rest};
+use super::{Finished, Machine, News, Order, Output, Phase, accounts::Picking, resting::Rest};
 use crate::{
     Action, Sockets, Trouble,
     ask::Accepted,
@@ -41,8 +41,7 @@ pub(super) struct Attempts {
     /// How many logins had been submitted when the borrower was last told to log in afresh.
     told_afresh_at: Option<u64>,
     pub was_turned_away: bool,
-    /// The account that the borrower has chosen, as the prover names it.
-    pub pick: Option<(String, usize)>,
+    pub picking: Picking,
     pub restarts: u32,
     pub rest: Option<Rest>,
 }
@@ -132,7 +131,7 @@ impl Machine {
                 accepted: accepted.into(),
                 attempt: self.attempt(),
                 unclaimed,
-                pick: self.attempts.pick.clone(),
+                pick: self.attempts.picking.pick.clone(),
             });
         }
         true

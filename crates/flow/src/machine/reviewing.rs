@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use blindnotary_proof::Account;
 use blindnotary_template::MaxAge;
 
-use super::{Finished, Machine, Phase};
+use super::{Finished, Machine, Phase, accounts::Picking};
 use crate::{AccountIndex, Choice, Trouble, ask::Accepted, screens::review::Disclosure};
 
 pub(super) struct Review {
@@ -16,24 +17,30 @@ pub(super) struct Review {
     proof: Option<(Vec<u8>, Duration)>,
     /// A press that waits for the proof.
     pending: Option<Choice>,
-    /// What picks each account on the screen.
-    picks: Vec<(String, usize)>,
+    /// Those on the screen.
+    accounts: Vec<Account>,
 }
 
 impl Machine {
     pub(super) fn preview(&mut self, disclosure: Disclosure) {
-        self.review(disclosure, None, false);
+        if self.attempts.picking.moved(&disclosure.accounts).is_none() {
+            self.review(disclosure, None, false);
+        }
     }
 
     fn review(&mut self, disclosure: Disclosure, proof: Option<(Vec<u8>, Duration)>, is_repeated: bool) {
-        self.show(self.names.review(&disclosure, is_repeated));
-        let picks = disclosure.accounts.into_iter().map(|it| it.pick).collect();
-        self.phase = Phase::Reviewing(
-            Review { digest: disclosure.digest, shown_ms: self.now_ms, proof, pending: None, picks }.into(),
-        );
+        let is_other_account = self.attempts.picking.misses(&disclosure.accounts);
+        self.show(self.names.review(&disclosure, is_repeated, is_other_account));
+        let Disclosure { digest, accounts, .. } = disclosure;
+        self.phase =
+            Phase::Reviewing(Review { digest, shown_ms: self.now_ms, proof, pending: None, accounts }.into());
     }
 
     pub(super) fn proved(&mut self, accepted: &Accepted, Finished { proof, disclosure, age }: Finished) {
+        if let Some(moved) = self.attempts.picking.moved(&disclosure.accounts) {
+            self.attempts.picking = moved;
+            return self.retry(accepted);
+        }
         match &mut self.phase {
             Phase::Reviewing(review) if review.digest == disclosure.digest => {
                 review.proof = Some((proof, age));
@@ -61,7 +68,7 @@ impl Machine {
             return;
         };
         if let Choice::Account(AccountIndex(index)) = choice {
-            self.attempts.pick = review.picks.get(index).cloned();
+            self.attempts.picking = review.accounts.get(index).map(Picking::of).unwrap_or_default();
             return self.retry(accepted);
         }
         if choice != Choice::Share {

@@ -13,6 +13,8 @@ use crate::{
     ask::Accepted,
 };
 
+const ALL_OF_IT: &str = "with nothing hidden: also any account number and balances that your bank puts there";
+
 impl Names {
     pub fn consent(&self, accepted: &Accepted, has_access: bool) -> Screen {
         let Self { market, bank, .. } = self;
@@ -118,11 +120,18 @@ impl Names {
 
 /// What the marketplace learns of each field of a template's shape, and the values that the pages must have.
 fn promises(template: &Template) -> Vec<Row> {
+    let documents =
+        (0..template.requests().len()).filter_map(|index| Some((index, template.shape()?.document(index)?)));
+    let documents = Vec::from_iter(documents);
     let mut rows = Vec::new();
     for field in declared(template) {
         let value = match (field.show, claim(&field)) {
             (true, None) => Plain.of("As your bank shows it"),
             (true, Some(words)) => Foreign.of(format!("As your bank shows it, and that it {words}")),
+            (false, Some(words)) if !documents.is_empty() => {
+                let labels = Vec::from_iter(documents.iter().map(|it| format!("“{}”", it.1.label)));
+                Foreign.of(format!("That it {words}. {} may show the value itself", listed(&labels)))
+            }
             (false, Some(words)) if field.kind == "amount" => {
                 Foreign.of(format!("Only that it {words}, not the amount"))
             }
@@ -131,8 +140,7 @@ fn promises(template: &Template) -> Vec<Row> {
         };
         rows.push(Row::new(Foreign.of(template.label(&field.name)), value));
     }
-    for index in 0..template.requests().len() {
-        let Some(document) = template.shape().and_then(|shape| shape.document(index)) else { continue };
+    for (index, document) in documents {
         let extent = match (&document.table, template.pages_of(index).count()) {
             (Some(table), _) => {
                 let period = table.period().map(|it| format!(" from {} to {}", it.start(), it.end()));
@@ -141,7 +149,7 @@ fn promises(template: &Template) -> Vec<Row> {
             (None, 1) => "The whole document".to_owned(),
             (None, most) => format!("Up to {most} whole documents"),
         };
-        rows.push(Row::new(Foreign.of(&document.label), Plain.of(format!("{extent}, with nothing hidden"))));
+        rows.push(Row::new(Foreign.of(&document.label), Plain.of(format!("{extent}, {ALL_OF_IT}"))));
     }
     rows.extend(constants::in_words(template));
     rows

@@ -21,8 +21,8 @@ pub(crate) struct Disclosure {
     pub values: Vec<Row>,
     /// The values that the template requires of the pages.
     pub constants: Option<Row>,
-    /// All that the template requires of the pages, as it spells that.
-    pub layout: Vec<Block>,
+    /// The exact text of each item of consent that the screen has only in its own words, or sums up.
+    pub exactly: Vec<Block>,
     /// Its documents, and the first rows of its tables.
     pub documents: Vec<Block>,
     /// The accounts that would do, if there are several.
@@ -36,10 +36,11 @@ pub(crate) struct Disclosure {
 impl Disclosure {
     pub fn of(template: &Template, mut report: Report) -> Self {
         let documents = documents::blocks(&report);
+        documents::spell_out(template, &mut report);
         // A file's hash does as well for the digest, and spares three copies of it.
         report.documents.iter_mut().for_each(|it| it.base64 = hash(&it.base64));
         let mut whole = json!(report);
-        // The review has each as a file.
+        // The review has each as a file, or as its response's text.
         whole.as_object_mut().map(|it| it.remove("documents"));
         // A finished proof adds only what vouches for it.
         report.genuine = false;
@@ -54,19 +55,18 @@ impl Disclosure {
                 item.kind = ConsentKind::Code;
             }
         }
-        let layout = report.needs_consent.extract_if(.., |item| item.kind == ConsentKind::Layout);
-        let layout = layout.map(|item| Block::Code { text: item.text }).collect();
-        // The review has these items in its own words.
+        // No item is dropped: the screen has these in its own words, and "Details" has their texts.
         let own_words = said_elsewhere(template);
-        report.needs_consent.retain(|item| match item.kind {
-            ConsentKind::Document | ConsentKind::Text => false,
-            ConsentKind::Test => !own_words.contains(&item.text),
-            _ => true,
+        let exactly = report.needs_consent.extract_if(.., |item| match item.kind {
+            ConsentKind::Document | ConsentKind::Layout | ConsentKind::Text => true,
+            ConsentKind::Test => own_words.contains(&item.text),
+            _ => false,
         });
+        let exactly = exactly.map(|item| Block::Code { text: item.text }).collect();
         Self {
             values: proved_values(template, &report),
             constants: constants::in_words(template),
-            layout,
+            exactly,
             digest,
             documents,
             accounts: Vec::new(),
@@ -82,12 +82,17 @@ impl Disclosure {
     /// What the review has under "Details".
     pub fn details(&self) -> Vec<Block> {
         let whole = Block::Report { report: self.report.clone() };
-        let mut blocks = vec![Block::text("This is all that the proof holds."), whole];
+        let mut blocks = vec![
+            Block::text(
+                "This is what the proof holds. A value that is hidden in one place may be shown in another.",
+            ),
+            whole,
+        ];
         blocks.extend(
-            (!self.layout.is_empty())
-                .then(|| Block::text("It also confirms that the pages are laid out like this.")),
+            (!self.exactly.is_empty())
+                .then(|| Block::text("In the template's own terms, it shows and confirms this.")),
         );
-        blocks.extend(self.layout.iter().cloned());
+        blocks.extend(self.exactly.iter().cloned());
         blocks
     }
 
@@ -120,7 +125,7 @@ fn said_elsewhere(template: &Template) -> Vec<String> {
 }
 
 impl Names {
-    pub fn review(&self, disclosure: &Disclosure, is_repeated: bool) -> Screen {
+    pub fn review(&self, disclosure: &Disclosure, is_repeated: bool, is_other_account: bool) -> Screen {
         let Self { market, bank, .. } = self;
         let [codes, changes, mut extras] = disclosure.consent_rows();
         extras.splice(..0, disclosure.constants.clone());
@@ -129,6 +134,10 @@ impl Names {
         if is_repeated {
             let text = Block::text("Please look at the details again.");
             blocks.push(Block::notice(Tone::Plain, "The check had to be repeated", vec![text]));
+        }
+        if is_other_account {
+            let text = Block::text("Please check which account it is before you share.");
+            blocks.push(Block::notice(Tone::Warn, "This may not be the account that you chose", vec![text]));
         }
         let confirmed = Plain.of(" has confirmed these details. Nothing has been shared yet.");
         blocks.push(Block::spans([Strong.of(bank), confirmed]));
@@ -176,10 +185,13 @@ impl Names {
         let others = disclosure.accounts.iter().enumerate().filter(|(_, it)| !it.is_taken);
         let others = others
             .map(|(index, _)| (Choice::Account(AccountIndex(index)), format!("Use account {}", index + 1)));
-        let buttons = buttons.map(|(choice, label)| (choice, label.to_owned())).into_iter().chain(others);
+        let buttons = others.chain(buttons.map(|(choice, label)| (choice, label.to_owned())));
         let mut screen =
             Screen::new(ScreenKind::Review, format!("Share this with {market}?"), blocks, buttons);
-        screen.buttons[0].needs_check = has_codes;
+        for button in &mut screen.buttons {
+            button.is_primary = button.choice == Choice::Share;
+            button.needs_check = button.is_primary && has_codes;
+        }
         screen.details = disclosure.details();
         screen
     }

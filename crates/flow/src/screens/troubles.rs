@@ -13,9 +13,18 @@ const FINE: &str = "Your bank and your login are fine.";
 
 impl Names {
     pub fn trouble(&self, diagnosis: &Diagnosis, template: Option<&Template>, remedies: &[Choice]) -> Screen {
-        let Diagnosis { trouble, report, ref mismatch, ref field, ref detail } = *diagnosis;
+        let Diagnosis { trouble, report, ref mismatch, ref field, ref detail, .. } = *diagnosis;
         let field = template.zip(field.as_deref());
         let mut blocks = vec![Block::text(self.explanation(trouble, field))];
+        if diagnosis.follows_delivery {
+            let text = format!(
+                "The request may have reached {} all the same. It won't be sent again unless you say so.",
+                self.bank
+            );
+            blocks.push(Block::text(text));
+        }
+        // Only the cause says which condition it is, if that is no one field's.
+        blocks.extend((trouble == Trouble::Unmet && field.is_none()).then(|| sentence(detail)));
         let mut buttons =
             Vec::from_iter(remedies.iter().map(|&choice| (choice, label(trouble, choice).to_owned())));
         if let Some(kind) = report {
@@ -164,7 +173,7 @@ impl Names {
             Unreadable => format!("Your bank may have changed its site. Nothing was shared. {tell}"),
             TooOld => format!("{market} takes only fresh details, so nothing was shared. Try again to read them anew."),
             LoginSpent => format!(
-                "The check failed several times, so to keep your login safe it won't be used again. Log out of {bank} \
+                "The check failed, and to keep your login safe it won't be used again. Log out of {bank} \
                  and log in again. If that doesn't help, try tomorrow."
             ),
             Offline => "Connect, then try again.".into(),
@@ -190,6 +199,7 @@ fn unmet((template, name): (&Template, &str)) -> Option<String> {
 
 fn label(trouble: Trouble, choice: Choice) -> &'static str {
     match (trouble, choice) {
+        (_, Choice::Account(_)) => "Try my next account at this bank",
         (_, Choice::Retry) | (Trouble::TurnedAway | Trouble::TiedToAddress, _) => "Try again",
         (Trouble::Outdated, _) => "Look for an update",
         (Trouble::BankClosed, _) => "Open my bank again",

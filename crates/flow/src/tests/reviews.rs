@@ -11,6 +11,25 @@ use crate::{
     screens::review::Disclosure,
 };
 
+fn account(id: &str, index: usize, is_taken: bool) -> Account {
+    Account { pick: ("funds".into(), index), id: id.into(), text: format!("number {id}"), is_taken }
+}
+
+/// The place of the account that the latest proof was to take.
+fn last_pick(sim: &Sim) -> Option<usize> {
+    let mut picks = sim
+        .orders
+        .iter()
+        .filter_map(|it| if let Order::Prepare { pick, .. } = it { Some(pick) } else { None });
+    picks.next_back()?.as_ref().map(|it| it.1)
+}
+
+fn finish_among(sim: &mut Sim, accounts: &[Account]) {
+    let mut finished = proof_of("Ann");
+    finished.disclosure = finished.disclosure.among(accounts);
+    sim.hear(News::Preview(finished.disclosure.clone())).hear(News::Ended(Ok(finished)));
+}
+
 fn previewing() -> Sim {
     let mut sim = Sim::proving();
     sim.hear(News::Preview(showing("Ann"))).is_at(ScreenKind::Review).says("Ann");
@@ -31,26 +50,37 @@ fn a_press_on_the_preview_counts_once_the_proof_is_there_and_leaving_works_at_on
 
 #[test]
 fn choosing_another_account_proves_again_with_the_same_login_and_shares_only_the_new_proof() {
-    let account = |index: usize| Account {
-        pick: ("funds".into(), index),
-        text: format!("{index}000"),
-        is_taken: index == 0,
-    };
+    let account = |index: usize| account(&index.to_string(), index, index == 0);
     let mut sim = Sim::proving();
     sim.hear(News::Preview(showing("Ann").among(&[account(0), account(2)]))).says("Account 1 (chosen)");
-    let choice = json!(sim.screen().buttons[3].choice);
+    let choice = json!(sim.screen().buttons[0].choice);
     assert_eq!((&choice, sim.screen().buttons.len()), (&json!("account_1"), 4));
     let choice = serde_json::from_value(choice).unwrap();
     sim.send(Event::Pressed { screen: sim.screen().id, choice, checked: false })
         .finish("Ann")
         .is_at(ScreenKind::Proving);
-    let pick = sim
-        .orders
-        .iter()
-        .rev()
-        .find_map(|it| if let Order::Prepare { pick, .. } = it { Some(pick) } else { None });
-    assert_eq!((pick, sim.logins().len()), (Some(&Some(account(2).pick)), 2));
+    assert_eq!((last_pick(&sim), sim.logins().len()), (Some(2), 2));
     assert_eq!(sim.finish("Anna").press("Share").deliveries(), [delivery_of("Anna")]);
+}
+
+#[test]
+fn a_chosen_account_is_followed_when_another_appears_and_is_dropped_when_it_fails() {
+    let choosing = || {
+        let mut sim = Sim::proving();
+        finish_among(&mut sim, &[account("b", 0, true), account("c", 1, false)]);
+        sim.press("Use account 2");
+        sim
+    };
+    let mut sim = choosing();
+    finish_among(&mut sim, &[account("a", 0, false), account("b", 1, true), account("c", 2, false)]);
+    assert_eq!(last_pick(sim.is_at(ScreenKind::Proving)), Some(2));
+    finish_among(&mut sim, &[account("a", 0, false), account("b", 1, false), account("c", 2, true)]);
+    assert!(!json!(sim.says("Account 3 (chosen)").screen()).to_string().contains("may not be the account"));
+
+    let mut sim = choosing();
+    assert_eq!(last_pick(sim.fail(failure("timeout", Party::Log, RETRY)).press("Try again")), None);
+    finish_among(&mut sim, &[account("b", 0, true), account("c", 1, false)]);
+    sim.says("This may not be the account that you chose");
 }
 
 #[test]

@@ -137,6 +137,17 @@ fn a_login_that_may_not_be_tried_again_gets_no_such_button() {
 }
 
 #[test]
+fn a_request_that_may_have_reached_the_bank_is_mentioned_above_the_details() {
+    for follows_delivery in [true, false] {
+        let mut sim = Sim::proving();
+        sim.fail(Failure { follows_delivery, ..failure("timeout", Notary, RETRY) });
+        let words = json!(sim.screen().blocks).to_string();
+        assert_eq!(words.contains("may have reached"), follows_delivery);
+        assert!(!words.contains("several times"));
+    }
+}
+
+#[test]
 fn a_list_that_goes_on_isnt_called_too_little_money() {
     reads(proving_a_total().fail(after_fetching("next_page")), BANKS, "Your list may go on to another page");
     Sim::proving().fail(after_fetching("changed")).is_in(Trouble::Unreadable);

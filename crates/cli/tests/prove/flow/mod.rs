@@ -1,6 +1,8 @@
 //! A borrower's flow with the real prover and a real fleet: what it makes of each kind of page and of refusal.
 //! Its rules and deadlines are tested in `crates/flow`, on a simulated clock.
 
+mod accounts;
+mod canaries;
 mod host;
 mod posts;
 pub mod site;

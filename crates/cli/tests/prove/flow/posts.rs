@@ -130,6 +130,7 @@ async fn a_drafted_post_gets_a_new_id_and_token_and_is_sent_once() {
     scene.serve_strictly(with_token);
     let mut host = apply().await;
     assert_eq!(host.reach(Review).await.values(), ["Ann"]);
+    host.says(&format!("token: at {}", scene.site.url("/home")));
     assert_eq!(scene.site.provers_requests(), ["GET /home", "POST /me"]);
     host.share(&scene.stage).await;
     assert_eq!(scene.inspect()["fields"]["name"], "Ann");

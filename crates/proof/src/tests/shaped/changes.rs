@@ -15,7 +15,7 @@ fn a_new_key_is_named_with_consent_and_an_amendment_makes_the_same_proof_valid()
     let (proof, preview) = loan.disclose(&reviewed()).unwrap();
     let (names, others): (Vec<_>, Vec<_>) =
         preview.needs_consent().iter().partition(|it| it.kind == ConsentKind::Extra);
-    assert_eq!(Vec::from_iter(names.iter().map(|item| &item.text)), ["tier"]);
+    assert_eq!(Vec::from_iter(names.iter().map(|item| &item.text)), ["tier at /requests/0/json"]);
     let agree = others.iter().map(|item| item.text.clone()).collect();
     refused(loan.disclose(&Choices { agree, ..Choices::default() }), Kind::Credential, "tier");
     assert!(!contains(&proof, "platinum"));

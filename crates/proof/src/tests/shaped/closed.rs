@@ -54,7 +54,10 @@ fn a_change_gives_a_proof_that_hides_its_text_and_needs_an_amendment() {
     for (index, (from, to, place, name)) in CHANGES.into_iter().enumerate() {
         let (proof, preview) = loan.only(&page(&PLAIN.replace(from, to))).disclose(&reviewed()).unwrap();
         let told = preview.needs_consent().iter().filter(|it| it.kind == ConsentKind::Extra);
-        assert_eq!(Vec::from_iter(told.map(|item| &item.text)), [name]);
+        assert_eq!(
+            Vec::from_iter(told.map(|item| &item.text)),
+            [&format!("{name} at /requests/0/json{place}")]
+        );
         assert!(!contains(&proof, "777777"));
         assert_eq!(reason(verify_plainly(&loan, &proof, Vec::new())), "changed");
 

@@ -4,6 +4,7 @@ mod accounts;
 mod amendments;
 mod bounds;
 mod caches;
+mod canaries;
 mod changes;
 mod charsets;
 mod closed;

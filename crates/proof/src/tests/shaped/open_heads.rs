@@ -75,7 +75,11 @@ fn the_borrower_is_shown_and_asked_about_each_header_that_the_key_opens() {
     let extra = contents.needs_consent().iter().filter(|item| item.kind == ConsentKind::Extra);
     assert_eq!(
         Vec::from_iter(extra.map(|item| &item.text)),
-        ["Content-Disposition: attachment; filename=may.pdf | ETag: \"7\"", "Server: harbor"]
+        [
+            "Content-Disposition: attachment; filename=may.pdf | ETag: \"7\"",
+            "Server: harbor",
+            "HTTP/1.1 200 OK | Content-Type: application/pdf | Content-Length: 77"
+        ]
     );
     let response = loan.verify(&proof).unwrap().report().unwrap().first.response;
     assert_eq!(response.status_line, "HTTP/1.1 200 OK");

@@ -200,7 +200,7 @@ fn consent_lists_each_edit_whole_and_each_constant_that_could_be_a_guess() {
         Vec::from_iter(preview.needs_consent().iter().filter(|it| it.kind == kind).map(|it| &*it.text))
             .join("\n")
     };
-    assert_eq!(told(ConsentKind::Edit), letter);
+    assert!(told(ConsentKind::Edit).starts_with(&format!("add {letter} at /requests/0/outline#")));
     assert!(
         told(ConsentKind::Test).contains("Born 1990 | Diabetic") && !told(ConsentKind::Test).contains("Well")
     );
