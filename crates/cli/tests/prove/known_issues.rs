@@ -78,7 +78,7 @@ async fn known_issue_on_a_weak_link_pages_by_cursor_are_set_up_within_their_minu
     let request = scene.request("/tx?c=page-1", json!({"json": skeleton, "pages": pages, "lists": lists}));
     scene.write(json!([request]), fields, json!({}));
     let (proving, puppet) = scene.prove_by_puppet("", |_| {});
-    puppet.change(|world| world.byte_time = Duration::from_nanos(2500));
+    puppet.change(|world| world.byte_time = Duration::from_micros(4));
     let (tell, told) = std::sync::mpsc::channel();
     let watcher = puppet.clone();
     scene.site.serve(move |visit| {

@@ -36,7 +36,7 @@ impl Budgets {
         Self { only: Some(budget), ..Self::default() }
     }
 
-    /// Also keeps in `store` the count of each login that has a token. Such a login is then known by its tokens alone.
+    /// Also keeps in `store` the count of each login that has a token, and no value that could be guessed.
     pub fn storing(self, store: impl CountStore + 'static) -> Self {
         Self { store: Some(Arc::new(store)), ..self }
     }
@@ -46,8 +46,8 @@ impl Budgets {
         let (None, Some(key)) = (&self.only, key) else { return self.only.clone().unwrap_or_default() };
         let mut budgets = self.by_key.lock();
         budgets.retain(|_, (budget, inherited)| budget.is_shared() || budget.spent() > *inherited);
-        let entry = match self.store.clone().zip(key.storable()) {
-            Some((store, (key, name))) => budgets.entry(key).or_insert_with(|| stored(store, name)),
+        let entry = match self.store.clone().zip(key.stored_name()) {
+            Some((store, name)) => budgets.entry(key).or_insert_with(|| stored(store, name)),
             None => budgets.entry(key).or_default(),
         };
         entry.0.clone()
@@ -101,15 +101,28 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the PIN gets another guess")]
+    fn known_issue_a_pins_count_outlives_a_restart() {
+        let store = Arc::<Mutex<HashMap<String, u32>>>::default();
+        let restarted = || Budgets::default().storing(store.clone()).of(key(&format!("{TOKEN}; pin=1234")));
+        drop(run_to(&restarted(), Stage::Sent));
+        assert_eq!(restarted().spent(), 1, "the PIN gets another guess");
+    }
+
+    #[test]
     fn a_stored_count_outlives_a_kill_and_tells_nothing_of_a_pin() {
         let store = Arc::<Mutex<HashMap<String, u32>>>::default();
         let restarted = |cookies: &str| Budgets::default().storing(store.clone()).of(key(cookies));
         drop(run_to(&restarted(TOKEN), Stage::Cleared));
         assert_eq!(restarted(TOKEN).spent(), 0);
-        std::mem::forget(run_to(&restarted(&format!("{TOKEN}; pin=1234")), Stage::Exposed));
-        assert_eq!(restarted(&format!("{TOKEN}; pin=5678")).spent(), 1);
-        assert_eq!(restarted(&format!("{TOKEN}7; pin=1234")).spent(), 0, "a fresh login");
-        drop(run_to(&restarted("pin=1234"), Stage::Sent));
-        assert_eq!(store.lock().len(), 1);
+        std::mem::forget(run_to(&restarted(TOKEN), Stage::Exposed));
+        assert_eq!(restarted(TOKEN).spent(), 1);
+        assert_eq!(restarted(&format!("{TOKEN}7")).spent(), 0, "a fresh login");
+        let running = Budgets::default().storing(store.clone());
+        for cookies in ["pin=1234".to_owned(), format!("{TOKEN}8; pin=1234")] {
+            drop(run_to(&running.of(key(&cookies)), Stage::Sent));
+            assert_eq!((running.of(key(&cookies)).spent(), store.lock().len()), (1, 1));
+        }
+        assert_eq!(running.of(key(&format!("{TOKEN}8; pin=5678"))).spent(), 0, "another user of one token");
     }
 }

@@ -12,23 +12,20 @@ use crate::login::headers::is_browsers_own;
 /// The hash by which a client knows a login, or a reference that stands for one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Key {
-    /// Of all that it hides. This never leaves memory, since it would confirm a guess at a password.
-    whole: [u8; 32],
-    /// Of its tokens alone, if it has any.
-    tokens: Option<[u8; 32]>,
+    hash: [u8; 32],
+    /// Whether it may leave memory. It may not if it would confirm a guess at a password.
+    is_storable: bool,
 }
 
 impl Key {
     /// The key of a `reference`, which is no secret.
     pub fn of_reference(reference: &str) -> Self {
-        let whole = blake3::derive_key("blindnotary 1 reference", reference.as_bytes());
-        Self { whole, tokens: Some(whole) }
+        Self { hash: blake3::derive_key("blindnotary 1 reference", reference.as_bytes()), is_storable: true }
     }
 
-    /// The key that goes only by the login's tokens, and a name for it that may be stored.
-    pub(crate) fn storable(self) -> Option<(Self, String)> {
-        let whole = self.tokens?;
-        Some((Self { whole, ..self }, format!("login-{}", &blake3::Hash::from(whole).to_hex()[..12])))
+    /// A name for it on a disk, if it may have one.
+    pub(crate) fn stored_name(self) -> Option<String> {
+        self.is_storable.then(|| format!("login-{}", &blake3::Hash::from(self.hash).to_hex()[..12]))
     }
 }
 
@@ -160,20 +157,16 @@ fn is_long(value: &[u8]) -> bool {
 pub fn key_of(hidden: &[Hidden<'_>]) -> Option<Key> {
     let has_login = hidden.iter().any(|it| it.is_long_login());
     let lasts = |it: &&Hidden<'_>| !(has_login && it.role == Role::InQuery && !it.is_token());
-    let is_token = |it: &&Hidden<'_>| !it.is_guessable() && it.is_token();
-    Some(Key {
-        whole: hash_of(hidden.iter().filter(lasts))?,
-        tokens: hash_of(hidden.iter().filter(is_token)),
-    })
-}
-
-fn hash_of<'a>(hidden: impl Iterator<Item = &'a Hidden<'a>>) -> Option<[u8; 32]> {
-    let values = BTreeSet::from_iter(hidden.map(|it| it.bytes).filter(|it| !it.is_empty()));
+    let lasting = Vec::from_iter(hidden.iter().filter(lasts).filter(|it| !it.bytes.is_empty()));
+    // A name without the other values would be shared by all the users of one API key or device.
+    let is_storable = lasting.iter().any(|it| it.is_token())
+        && lasting.iter().all(|it| !it.is_guessable() && (it.is_token() || !is_long(it.bytes)));
+    let values = BTreeSet::from_iter(lasting.iter().map(|it| it.bytes));
     let mut hasher = blake3::Hasher::new();
     for value in &values {
         hasher.update(&(value.len() as u64).to_le_bytes()).update(value);
     }
-    (!values.is_empty()).then(|| hasher.finalize().into())
+    (!values.is_empty()).then(|| Key { hash: hasher.finalize().into(), is_storable })
 }
 
 /// What a login is known by on a disk, which others may read. No mark depends on a value that could be guessed.
