@@ -337,10 +337,16 @@ class Package(unittest.TestCase):
                 PROVER.prove(page, Disclosure(reveal=["body"]), secrets="random")
             kinds.append(caught.exception.kind())
         self.assertEqual(kinds, ["truncated"] * 3 + ["login_spent"])
-        # Another prover has only the disk to go by, as after a restart.
-        with self.assertRaises(Failure) as caught:
-            new_prover().prove(page, Disclosure(reveal=["body"]), secrets="random")
-        self.assertEqual(caught.exception.kind(), "login_spent")
+
+    def test_a_tokens_count_is_on_disk_for_the_next_program(self) -> None:
+        headers = {"Authorization": f"Bearer {os.urandom(20).hex()}"}
+        page = PageRequest(url=f"{URL}?cut=9", headers=headers)
+        kinds = []
+        for _ in range(4):
+            with self.assertRaises(Failure) as caught:
+                new_prover().prove(page, Disclosure(reveal=["body"]), secrets="random")
+            kinds.append(caught.exception.kind())
+        self.assertEqual(kinds, ["truncated"] * 3 + ["login_spent"])
 
     def test_a_refusal_reaches_the_parent_of_a_pool(self) -> None:
         expected = Expected(trust=TRUST, cacert=CA, url=URL)
