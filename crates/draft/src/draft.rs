@@ -20,11 +20,11 @@ use crate::{
     interview::{Applied, Interview},
     json::{closing, tree::Node},
     lengths,
+    narrowing::Kept,
     old::{self, Old},
     outline::Refusals,
     spelling, table,
     unread::Unread,
-    whole::Kept,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.

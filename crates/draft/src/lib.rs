@@ -43,6 +43,7 @@ mod interview;
 mod json;
 mod lengths;
 mod lists;
+mod narrowing;
 mod old;
 mod outline;
 mod pointer;

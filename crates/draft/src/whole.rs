@@ -4,97 +4,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_shape::{Declared, Page, Peek, Shape, Unmet};
-use blindnotary_template::Template;
+use blindnotary_shape::{Declared, Shape};
 use serde_json::{Value, json};
 
 use crate::{
     Answers, Beside, Draft, Error, Kind, Pointer, Result, file,
     interview::Interview,
+    narrowing::Narrowing,
     totals,
     unread::{self, Unread},
 };
-
-/// One page of a sample.
-pub struct Kept {
-    pub request: usize,
-    pub customer: usize,
-    pub head: Vec<u8>,
-    pub body: Vec<u8>,
-}
-
-impl Kept {
-    fn page(&self) -> Page<&[u8]> {
-        Page { head: &self.head, body: &self.body, cursor: b"" }
-    }
-}
-
-/// A template while it is being narrowed.
-struct Narrowing<'d> {
-    file: Value,
-    pages: &'d [Kept],
-    /// What it read in each of those at first.
-    readings: Vec<Result<Peek, Unmet>>,
-}
-
-fn readings(template: &Template, pages: &[Kept]) -> Vec<Result<Peek, Unmet>> {
-    let read = |shape: &Shape| Vec::from_iter(pages.iter().map(|it| shape.peek(it.request, &it.page())));
-    template.shape().map(read).unwrap_or_default()
-}
-
-impl Narrowing<'_> {
-    /// Makes an `edit` if every sample still reads the same with it, and says whether that is so.
-    fn attempt(&mut self, edit: impl FnOnce(&mut Value)) -> bool {
-        let mut file = self.file.clone();
-        edit(&mut file);
-        let fits = file::without_bounds(&file.to_string())
-            .is_ok_and(|it| readings(&it, self.pages) == self.readings);
-        if fits {
-            self.file = file;
-        }
-        fits
-    }
-
-    /// Keeps digits out of each element that the `shape` skips, and asks about any skip that could still hold a debt.
-    fn hold_skips(&mut self, interview: &mut Interview, field: &Pointer, shape: &Shape) -> Result<()> {
-        let mut open = shape.skipped_values();
-        for (line, element) in shape.skips() {
-            let narrowed = element.replace("{skip}", "{skip but digits}");
-            let edit = |file: &mut Value| {
-                if let Some(Value::String(line)) = file.pointer_mut(&line) {
-                    *line = line.replace(&element, &narrowed);
-                }
-            };
-            open.extend((!self.attempt(edit)).then_some(element));
-        }
-        let rows = Beside::of_rows(format!("{}.skipped", field.name), field.text.clone(), Vec::new());
-        if open.is_empty() {
-            interview.settle(&rows.name);
-            return Ok(());
-        }
-        interview.doubt(
-            Beside { other_rows: open, ..rows },
-            &format!("the limit on {} reads nothing in these parts, which could hold a debt", field.name),
-            "skip only elements without digits, and free no empty list by its name",
-        )
-    }
-
-    /// Lets no slot of an outline have an amount below zero, unless a sample has one there. Each of the `slots` is a
-    /// pointer to a line and an offset in that, and the last comes first.
-    fn drop_signs(&mut self, slots: &[(String, usize)]) {
-        let edit = |file: &mut Value| {
-            for (line, at) in slots {
-                if let Some(Value::String(line)) = file.pointer_mut(line) {
-                    line.insert_str(at + 1, "unsigned ");
-                }
-            }
-        };
-        if !slots.is_empty() && !self.attempt(edit) && slots.len() > 1 {
-            let (first, second) = slots.split_at(slots.len() / 2);
-            [first, second].into_iter().for_each(|half| self.drop_signs(half));
-        }
-    }
-}
 
 impl Draft {
     /// Narrows the closed `file`, and puts the last doubts to the author.
@@ -110,8 +29,7 @@ impl Draft {
         let mut interviews =
             Vec::from_iter((0..self.old.len()).map(|it| Interview::new(answers, it, self.fields.clone())));
         let declared = Vec::from_iter(shape.fields());
-        let mut narrowing =
-            Narrowing { file: whole, pages: &self.pages, readings: readings(&template, &self.pages) };
+        let mut narrowing = Narrowing::new(whole, &template, &self.pages);
 
         let mut figures = self.unread.clone();
         for (request, interview) in interviews.iter().enumerate() {

@@ -263,7 +263,8 @@ impl<'a> Author<'a> {
     fn kind_in(&self, text: &str) -> Option<usize> {
         let Layout { kinds, kind_form, .. } = self.layout;
         let ids = self.samples.iter().flat_map(|it| &it.entries).map(|it| &*it.id);
-        let text = ids.fold(text.to_owned(), |text, id| text.replace(id, "#"));
+        let text =
+            ids.chain(["{sum_id}", "{cards_id}"]).fold(text.to_owned(), |text, id| text.replace(id, "#"));
         let spells = |kind: &&str| [kind_form.replace('%', kind), format!("{kind}#")].contains(&text);
         kinds.iter().position(spells)
     }
@@ -340,6 +341,7 @@ impl<'a> Author<'a> {
             }),
             "end2" => Some(format!("fewer_than:{}", layout.sections.len() + 1)),
             "where" => first_with(&[&own.id]).or_else(|| first_with(&[&self.amount(own)])),
+            "adds" => first_with(&["payments"]),
             "least" => Some("0".to_owned()),
             "of" => first_with(&[if layout.void == Void::Noted { "note" } else { "heading" }]),
             "total" => Some(if layout.has_totals { "Total" } else { "none" }.to_owned()),
@@ -372,6 +374,7 @@ impl<'a> Author<'a> {
             }
             // A page has every section, however many that is.
             Some("later" | "fixed" | "cursor") => true,
+            Some("empty") => true,
             Some("missing") => !layout.keeps_empty_sections,
             Some("texts") => rows.iter().all(|row| self.samples.iter().all(|it| !row.contains(it.name))),
             Some("unread") => rows.iter().all(|row| {

@@ -314,17 +314,18 @@ impl Drafter<'_, '_> {
     }
 
     /// Whether a total over a field of the list at `place`, from the `first` loose one on, adds the rows of a list around that. The author is
-    /// asked unless only the inner rows have an id, since an account's balances of two days are the same money.
+    /// asked unless those are days or may be added up, since an account's balances of two days are the same money.
     fn is_added_outside(&mut self, place: &Place, first: usize) -> Result<bool> {
         let fields = &self.loose[first..];
         let Some(sum) = fields.iter().find(|it| self.interview.is_summed(it)) else { return Ok(false) };
-        let row = self.rows.last();
-        let is_outer_id = |(field, path): &&(Pointer, Vec<usize>)| {
-            let is_in_row = row.is_some_and(|row| path.starts_with(row)) && !path.starts_with(&place.path);
-            field.kind == Kind::Id && is_in_row && !self.interview.repeated.contains(&field.name)
+        let is_day = |row: &Vec<usize>| {
+            let mut outer =
+                self.meant.fields.iter().filter(|it| it.1.starts_with(row) && !it.1.starts_with(&place.path));
+            outer.any(|it| it.0.kind == Kind::Date)
         };
-        let has_own_id = fields.iter().any(|it| self.interview.fields[it]["type"] == "id");
-        if row.is_none() || has_own_id && !self.meant.fields.iter().any(|it| is_outer_id(&it)) {
+        let are_together =
+            self.interview.answers.set.iter().any(|it| it.0.contains(".list") && it.1 == TOGETHER);
+        if are_together || self.rows.last().is_none_or(is_day) {
             return Ok(false);
         }
         let text = format!(

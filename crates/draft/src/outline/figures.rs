@@ -67,7 +67,10 @@ pub fn may_have_amount(written: &str) -> bool {
     let clocks = clocks(&tokens);
     let follows_word = |at: usize| {
         let mut before = tokens[..at].iter().rev().map(|it| &*it.plain);
-        let word = before.next().and_then(|it| if "-_/".contains(it) { before.next() } else { Some(it) });
+        // Several letters may be a currency.
+        let word = before.next().and_then(|it| {
+            if "-_/".contains(it) { before.next() } else { Some(it).filter(|it| it.len() == 1) }
+        });
         word.is_some_and(|it| it.bytes().all(|it| it.is_ascii_lowercase()))
     };
     let is_number =
@@ -91,7 +94,8 @@ pub fn mark_codes(texts: &mut [Text], refusals: usize) {
             |at: usize| alike.iter().all(|&it| clocks(&texts[it].tokens).iter().any(|it| it.contains(&at)));
         let is_shared = |at: usize| {
             // A number in brackets counts something.
-            let is_count = at > 0 && own[at - 1].plain == "(";
+            let is_count =
+                at > 0 && own[at - 1].plain == "(" && own.get(at + 1).is_some_and(|it| it.plain == ")");
             column(at).iter().all(|it| !it[0].tokens[at].is_amount())
                 && column(at).iter().any(|it| customers(it.iter().copied()) > 1)
                 && !is_count

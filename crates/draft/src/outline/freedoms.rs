@@ -78,7 +78,8 @@ impl Outlined {
             let is_copy =
                 same.iter().all(|it| it.uses.is_empty()) && others.iter().any(|it| !it.uses.is_empty());
             if std::ptr::eq(same[0], *freedom) && !is_copy {
-                all.extend(self.open(&same));
+                let is_kind = |it: &&&Freedom| it.leeway == freedom.leeway && it.path == freedom.path;
+                all.extend(self.open(&same, freedoms.iter().filter(is_kind).count() > same.len()));
             }
         }
         all.extend(self.mixes(&freedoms));
@@ -113,20 +114,36 @@ impl Outlined {
         Ok(())
     }
 
-    /// The question about the `copies` of one slot or kind of row, if it needs one.
-    fn open<'f>(&self, copies: &[&'f Freedom]) -> Option<Open<'f>> {
+    /// The question about the `copies` of one slot or kind of row, if it needs one. A list that `has_others`
+    /// may have them in any order.
+    fn open<'f>(&self, copies: &[&'f Freedom], has_others: bool) -> Option<Open<'f>> {
         let Freedom { path, attribute, leeway, written, is_uncounted, .. } = copies[0];
         let uses = Vec::from_iter(copies.iter().flat_map(|it| &it.uses));
         let place = freedoms::place(copies[0]);
         let value = |used: &Use| self.written_at(used, attribute.as_deref());
         let (sort, text) = match leeway {
             Leeway::Field(_) | Leeway::Choice(_) | Leeway::Rows { counts: true } => return None,
-            Leeway::Rows { .. } if *is_uncounted || uses.iter().any(|it| it.span.is_empty()) => return None,
+            Leeway::Rows { .. }
+                if *is_uncounted || !has_others && uses.iter().any(|it| it.span.is_empty()) =>
+            {
+                return None;
+            }
             Leeway::Rows { .. } => {
-                let rows = examples(uses.iter().map(|it| self.row_at(it.page, it.span.start)));
+                let rows = uses
+                    .iter()
+                    .filter(|it| !it.span.is_empty())
+                    .map(|it| self.row_at(it.page, it.span.start));
+                let order = if has_others {
+                    ", in any order among its others, so that a label may get another's value"
+                } else {
+                    ""
+                };
                 (
                     Refused::Rows,
-                    format!("Any number of rows, or none, in {place}, where every sample has some: {rows}"),
+                    format!(
+                        "Any number of rows, or none, in {place}{order}. The samples have {}",
+                        examples(rows)
+                    ),
                 )
             }
             Leeway::Figure | Leeway::Text | Leeway::Unshown => {

@@ -76,11 +76,9 @@ impl Outlined {
                 let written = self.written_at(used, attribute.as_deref());
                 let has_words =
                     |it: &&&Node| texts(std::slice::from_ref(it)).len() > 1 && read(it).len() <= MAX_AROUND;
-                let around = lineage
-                    .iter()
-                    .rev()
-                    .find(has_words)
-                    .map_or_else(|| crate::freedoms::place(freedom), |it| read(it));
+                let around = lineage.iter().rev().find(has_words).map(|it| read(it));
+                let place = crate::freedoms::place(freedom);
+                let around = around.map_or_else(|| place.clone(), |it| format!("{it} ({place})"));
                 let is_figure =
                     may_have_amount(written) && (attribute.is_none() || lineage.last().is_some_and(is_shown));
                 let words = around.split(|c: char| !c.is_alphabetic()).filter(|it| self.words.contains(*it));

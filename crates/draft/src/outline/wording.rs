@@ -94,15 +94,21 @@ pub fn with_fields(written: &str, own: &str, marks: &[&Mark]) -> Vec<Token> {
     };
     let (mut all, mut at) = (Vec::new(), 0);
     for (range, mark) in ranges.into_iter().zip(marks) {
-        all.extend(tokens(&text[at..range.start]));
+        all.extend(if at > 0 { after_field } else { tokens }(&text[at..range.start]));
         all.push(token(Some(Form::Field(mark.pointer.name.clone())), &text[range.clone()]));
         at = range.end;
     }
-    all.extend(tokens(&text[at..]));
+    all.extend(after_field(&text[at..]));
     all
 }
 
 type Characters<'t> = [(char, &'t str)];
+
+/// The tokens of a `text` that follows a field. A dash there is no sign of the next number.
+fn after_field(text: &Characters) -> Vec<Token> {
+    let (dash, rest) = text.split_at(usize::from(text.first().is_some_and(|it| it.0 == '-')));
+    [tokens(dash), tokens(rest)].concat()
+}
 
 /// Where `text` has what `own` has at the `marks`, which are in order.
 fn locate(text: &Characters, own: &Characters, marks: &[&Mark]) -> Option<Vec<Range<usize>>> {
@@ -141,7 +147,7 @@ fn edge(text: &Characters, beside: &Characters, at_end: bool) -> Option<usize> {
     if beside.len() <= text.len() && part(beside.len()) == beside {
         return Some(beside.len());
     }
-    let [mut all, mut own] = [text, beside].map(tokens);
+    let [mut all, mut own] = [tokens(text), if at_end { after_field(beside) } else { tokens(beside) }];
     if at_end {
         all.reverse();
         own.reverse();

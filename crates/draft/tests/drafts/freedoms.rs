@@ -62,6 +62,7 @@ fn a_code_beside_another_figure_is_asked_about_by_itself() {
     for (cell, deposit, loan) in [
         ("<a href='d?type=%&amp;acct=@'>View</a>", "1", "7"),
         ("@0-%", "01", "50"),
+        ("<a onclick='show(%, @)'>View</a>", "1", "7"),
         ("@|%", "1010", "6100"),
         ("%6M@D1", "SA", "LN"),
     ] {
@@ -248,4 +249,38 @@ fn free_keys_keep_the_letters_that_all_samples_share() {
     let said = "name holder=Ann; amount funds=6000.50; set funds.at_least=5000; free rest";
     draft(JSON, &[&of("Ann", "SAV-1234"), &of("Bob", "SAV-77")], said)
         .judge(&[&of("Cy", "SAV-5")], &[&of("Cy", "LOAN-5512")]);
+}
+
+#[test]
+fn labels_and_values_side_by_side_change_places_only_on_the_authors_word() {
+    let of = |facts: &str, sum: &str| {
+        let facts = facts
+            .split(';')
+            .filter_map(|it| it.split_once('|'))
+            .map(|it| format!("<dt>{}</dt><dd>{}</dd>", it.0, it.1));
+        page(&format!("<dl>{}</dl><p>{sum}</p>", String::from_iter(facts)))
+    };
+    let samples = [
+        of("Paperless|Yes;Pledged|No", "$6,000.50"),
+        of("Alerts|Yes;Cheques|No;Pledged|No", "$1.00"),
+        of("Paperless|No", "$2.00"),
+    ];
+    let said = format!("{FUNDS}; harmless ");
+    assert!(freedoms(&samples, &said).contains("another's value"));
+    drafted(&samples, &format!("{said}; uncounted freedom Any")).judge(
+        &[&of("Paperless|Yes;Pledged|No", "$9,000.00")],
+        &[&of("Pledged|Yes", "$9,000.00"), &of("Paperless|Yes;Pledged|Yes", "$9,000.00")],
+    );
+}
+
+#[test]
+fn a_code_after_an_id_is_no_part_of_it() {
+    let samples = [
+        table("48211-01|$6,000.50;48212-50|$40.00"),
+        table("51901-01|$812.25;51902-01|$3.00;51907-50|$9.00"),
+    ];
+    let said = "amount funds=$6,000.50; id acct=48211; set funds.sum_at_least=5000";
+    assert_eq!(drafted(&samples, said).asked(), ["{acct}-50"]);
+    drafted(&samples, &format!("{said}; uncounted -50"))
+        .judge(&[&table("1-01|$9,000.00")], &[&table("1-50|$9,000.00")]);
 }

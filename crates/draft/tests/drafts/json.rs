@@ -241,7 +241,7 @@ fn a_total_takes_payments_from_several_groups() {
         draft(
             JSON,
             &[&of("Ann", &["t1", "t22"]), &of("Bob", &["t3"])],
-            &format!("{said}; set tx.list4={answer}"),
+            &format!("{said}; set tx.list4={answer}{}", if answer == 2 { "; set pay.adds=2" } else { "" }),
         )
     };
     drafted(2).judge(&[], &[&of("Cy", &["t1", "t2", "t3"])]);

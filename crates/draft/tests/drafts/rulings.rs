@@ -205,3 +205,28 @@ fn an_uncounted_heading_above_other_headings_bars_the_rows_under_them() {
         &[&of("Checking;1|$1.00;Managed;Savings;2|$9,000.00")],
     );
 }
+
+#[test]
+fn no_section_counts_after_one_whose_title_says_so() {
+    let section =
+        |it: &(&str, &str)| format!("<section><h2>{}</h2><table>{}</table></section>", it.0, rows(it.1));
+    let of = |sections: &[(&str, &str)]| {
+        page(&format!("<main>{}</main>", String::from_iter(sections.iter().map(section))))
+    };
+    let samples = [
+        of(&[("Checking", "1101|$6,000.50;1202|$4.00"), ("Savings", "1303|$9.00")]),
+        of(&[
+            ("Checking", "2101|$8.00"),
+            ("Managed", "2202|$1.00;2303|$2.00;2404|$7.00"),
+            ("Savings", "2505|$700.00"),
+        ]),
+    ];
+    let own = ("Checking", "1|$1.00");
+    drafted(&samples, &format!("{FUNDS}; set funds.list3=2; later Managed; harmless ")).judge(
+        &[&of(&[("Savings", "2|$9,000.00"), ("Managed", "3|$1.00"), own])],
+        &[
+            &of(&[own, ("Managed", "3|$9,000.00")]),
+            &of(&[own, ("Managed", "3|$1.00"), ("Savings", "2|$9,000.00")]),
+        ],
+    );
+}
