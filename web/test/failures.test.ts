@@ -73,7 +73,6 @@ for (const brand of BRANDS) {
       assert.ok(await flow.$eval("input", isInSight), "the buttons cover the box that must be ticked");
       await look(flow, `${brand}-codes`);
       await press(flow, "I agree to show these codes");
-      assert.doesNotMatch((await flow.evaluate("savedAs")) as string, /^document\./);
       await press(flow, "Share");
       const expected = { trust: demo.read("trust.json"), template, bind: LOAN, cacert: demo.read("ca.pem") };
       const { fields } = await verify((await answer()).proof!, { ...expected, inspect: true });
@@ -100,6 +99,7 @@ for (const brand of BRANDS) {
         HTMLAnchorElement.prototype.click = function () { window.savedAs = this.download };
       }`);
       await press(flow, "Read a copy of");
+      assert.match((await flow.evaluate("savedAs")) as string, /^(?!document\.).+\.pdf$/);
       assert.equal(
         await flow.evaluate("saved.arrayBuffer().then((it) => new Uint8Array(it).toBase64())"),
         pdf.toString("base64"),

@@ -379,11 +379,11 @@ for (const brand of BRANDS) {
     test("an officer accepts edits in turn with the online key, and the proof doesn't expire meanwhile", async () => {
       const page = await browser.openApart("about:blank");
       await page.evaluateOnNewDocument(MOVABLE_CLOCK);
-      const give = async () => {
-        await page.goto(pageAt("own"));
-        await choose(page, "#proof", demo.file("edited.proof"));
-        await choose(page, "#template", demo.file("edited.json"));
-        await type(page, "#bind", LOAN);
+      const give = async (tab = page) => {
+        await tab.goto(pageAt("own"));
+        await choose(tab, "#proof", demo.file("edited.proof"));
+        await choose(tab, "#template", demo.file("edited.json"));
+        await type(tab, "#bind", LOAN);
       };
       await give();
       await verdict(page, "The bank has changed its page");
@@ -403,8 +403,16 @@ for (const brand of BRANDS) {
       await verdict(page, "Met");
       await press(page, "Changes that you have accepted: 2");
       await look(page, `${brand}-lender-accepted`);
+      const second = await page.browserContext().newPage();
+      await give(second);
+      await verdict(second, "Met");
+      // With its clock stopped, only news of the withdrawal can have this tab look again.
+      await second.evaluate("{ const now = Date.now(); Date.now = () => now }");
+      await page.bringToFront();
       await press(page, "Withdraw");
       assert.match(await verdict(page, "The bank has changed its page"), /Your key for amendments/);
+      await second.bringToFront();
+      await verdict(second, "The bank has changed its page");
     });
 
     test("a built-in template can be amended by its own signer, and not by whoever signs a copy", async () => {

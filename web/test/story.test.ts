@@ -104,7 +104,7 @@ for (const brand of BRANDS) {
       await proved(flow);
       // The class of her account in euros starts like the one that the template holds, and nothing of it is shown.
       await press(flow, "Details");
-      assert.doesNotMatch(await see(flow, "This is all that the proof holds."), /checking \[|EUR|SAVINGS/);
+      assert.doesNotMatch(await see(flow, "This is what the proof holds."), /checking \[|EUR|SAVINGS/);
       await see(flow, /By sharing, you agree[^]*CHECKING, USD/);
       await look(flow, "review-with-consent");
       await decide(flow, "Don't share");
