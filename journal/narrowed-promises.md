@@ -1,5 +1,20 @@
 # Promises that were narrowed or given up
 
+## In 0.6.0
+
+A model that compared the documents of 0.5.0 and 0.6.0 found these. None had been recorded here.
+
+| What changed | Commit | Today |
+|---|---|---|
+| After three failing records, the promises said that "a few other faults" can end in `BROKEN`, and a restore became a way to lose a POST | db004548 | Both stand. The faults are a drain after a restore, a slow disk and a wrong link rate |
+| Saved attestations gained "unless every disk was lost", with 5 s of entries allowed, and released shares an excuse for those commitments | fb3165c6 | It stands, though the brief has no such exception |
+| The promise of goodput three times gained an exception for a wrong `bandwidth_mbit` | 7921f48c, 730154b2, aac47a3a | 930543b7 took it out. The promise is whole, and is [missed on narrow links](link-ceiling.md) |
+| Two false verdicts under `--url` became assumptions: a page sent unasked, and JSON Lines that are cut | 08ba1d2a | The second is fixed. The first is a known issue with its test again |
+| New assumptions: officers accept only harmless changes, the author knows a page's size, a `unique` link is right, and an open template's unread parts don't matter | d0fd582a, bc1520e4, 08ba1d2a | A draft now tests the page's size, and no amendment covers a change in rows. The rest are known issues |
+| Known issues were moved into the assumptions, and one was dropped, to keep the list near 25 rows | a2af4b76, 24a9ac25, a36f577a | [The list](../docs/known-issues.md) has them again, and has no limit |
+| Limits that a review showed were written down and not closed: tables and series, the archive's store, repeated payments, and cut heads | bfb6fb6a, eede1b85, 43062ad5, 0b4048ad | Each is fixed in part, and its rest is a known issue |
+| A restart lists every file; a failure's report tells whose an entry is; a harmless cookie needn't have 128 bits | f3847d98, 6179c489, 1299a66f | They stand |
+
 ## In 0.5.0
 
 These sentences of f39dc2b0 promised more than any release has kept. [Security](../docs/security.md) and [the promises](../docs/spec/promises.md) have today's words.
