@@ -138,6 +138,9 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [One class for each value, and failing closed](one-class-of-secrets.md) | Current |
 | [Outlines in templates, and freezing version 3](outlines-in-templates.md) | Current |
 | [Outlines: accounting for a whole page of HTML or XML](outlines.md) | Current |
+| [Checking finished drafts](checking-finished-drafts.md) | Current |
+| [Which signs end a list](signs-of-an-end.md) | Current |
+| [What no amendment covers](what-no-amendment-covers.md) | Current |
 
 ## Borrowers and browsers
 
@@ -173,6 +176,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What the flow and the packages leave as it is](limits-of-the-flow.md) | Current |
 | [How a borrower learns that a notary is revoked](revoked-notaries.md) | Current |
 | [Running 300 banks](many-banks.md) | Current |
+| [npm's proofs are made in workers](npm-workers.md) | Current |
+| [One gate before the steps that can't be undone](one-gate.md) | Current |
 
 ## Notaries
 
@@ -209,6 +214,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The fleet at full size](fleet-at-full-size.md) | Current |
 | [Tenants' shares of the whole fleet](fleet-wide-shares.md) | Current, and [model-reviewed](reviews/shares-archive-and-monitor.md) |
 | [The date rides on the append](date-on-the-append.md) | Current |
+| [A ceiling on downloads, from their total](link-ceiling.md) | Current |
 
 ## The log
 
@@ -247,6 +253,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A monitor, witnesses, and a quicker audit](log-monitor.md) | Current, and [model-reviewed](reviews/shares-archive-and-monitor.md) |
 | [A restart with ten billion entries' files](log-restart.md) | Current |
 | [What idle notaries cost the leader](idle-notaries.md) | Open |
+| [Reading an archive object by object](archive-object-by-object.md) | Current |
 
 ## Testing
 

@@ -4,7 +4,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Open bugs
 
-[The manual](../../docs/known-issues.md) has the open bugs that a user is likely to meet, and all that lose data, give a wrong answer or leak. These are the rest. Most have an expected-failure test named `known_issue_…`.
+[The manual](../../docs/known-issues.md) has every open bug that loses data, gives a wrong answer, leaks or halts. These are the rest, with the journal's entries on some of those halts. Most have an expected-failure test named `known_issue_…`.
 
 ### Proofs that fail or wait
 
@@ -12,9 +12,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 |---|---|---|
 | If a picked row's id fills a later request, a row that isn't on its list's first page gives no proof | Give its id with `--var` | |
 | A POST takes 60 s at [a few kinds of server](../../docs/spec/prove.md#the-end-of-a-response) that keep the connection open, such as one whose page pauses behind HAProxy in TCP mode | Mark it `repeatable` if it only reads, or set `ends_after_silence_ms` or `--max-time` | |
-| A link of 6 Mbit/s needs [20 to 40 s](../../docs/performance.md#one-proof). If it pauses for over a second, a borrower with only one notary, or a template that needs several, starts again | Prepare the session during the login, and list two notaries or more | |
+| A link of 6 Mbit/s needs [20 to 40 s](../../docs/performance.md#one-proof) | Prepare the session during the login | |
 | A long list gives no proof if its pages exceed the bank's rate limit, take over a minute, or have over 2 MiB together. If [a cookie or an unusual header](../../docs/spec/shaped-proofs.md#documents-by-their-key) comes with a document, it may have just under 4 MiB, and 3 MB take 13 s in Chromium's extension, and longer elsewhere | Put the bank's filter or a larger page size in the template. For a document, use `prove --reveal body` | |
-| In npm, a large page's proof delays other calls, and can cost a waiting session. No test | Use another process | [More](npm-large-page-kills-others.md) |
 | At a bank that keeps its connection open, a POST's proof is lost if its page pauses at a misleading place and the server gives up at a half-close, or if the bank takes no marker and a GET beside it takes over 15 s | Declare it `repeatable` if it only reads | [More](two-bytes-passed-for-close-notify.md) |
 | A POST fails if its page holds a whole HTTP status line and the bank closes unannounced | Declare it `repeatable` if it only reads | [More](post-lost-to-marker.md) |
 | A POST within about 60 bytes of the limit of 16,384 waits 60 s at such a bank. A rate limit of under one request a second, with no burst, turns a POST away after its rehearsal | Declare it `repeatable` if it only reads | [More](rehearsal-spent-a-rate-limit.md) |
@@ -33,9 +32,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
+| `log recover` now works in batches, but its target of 1,000 proofs a second across regions hasn't been measured on a release build. No test | Give it only the proofs from around the loss | [More](slow-signer-stopped-recover.md) |
 | If most replicas' disks take over 100 ms to sync, losing the leader can pause the log for more than 2 s, and at 400 ms for 4 to 12 s. At 2 s, proofs fail | Give replicas faster disks | [More](slow-syncs-halt-the-log.md) |
 | While a quorum needs a replica whose syncs take 200 ms, a needless election can take a borrower's wait just past 5 s. No test | Give replicas faster disks | [More](../promises-checked-0.6.0.md#the-failures) |
-| `log recover` takes proofs one at a time, about six a second across regions. No test | Give it only the proofs from around the loss | [More](../promises-checked-0.6.0.md#also-seen) |
 | The log stops sooner than risk a loss. A new log needs all its replicas. After a power cut with a dead host, an empty disk or a damaged folder, it waits for that replica | Bring the replica back, or [declare it gone](../../docs/log.md#when-the-log-waits-for-a-seat) | |
 | After three handshakes that a replica's address accepts and doesn't answer, a notary waits up to 1.5 s before it dials again, or 6 s if it was turned out. That delays it only if this replica becomes its one way to the leader. No test | None | [More](../reviews/last-changes-0.6.0.md#found) |
 | If syncs take 1 s, a crash in a new log's first seconds can cost over 30 s. After a refused candidate, slow replicas can wait out an election that is already lost | Give replicas faster disks | [More](untraced-seeds.md) |
@@ -51,11 +50,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A backup with entries that were never confirmed can raise the `lost/` alarm | Run `log recover` on that folder | |
 | The signers of a replica's checkpoints vary, and one replica's tiles can lag another's checkpoint | Read both from one replica. `log monitor` signs under one key | |
 | A replica that loses power just after a change of seats may catch up 30 s late. The likely cause is fixed, but no test confirms that | None | [More](append-waited-on-a-replaced-connection.md) |
-| While an archiver catches up on more than 4,096 entries, one slow replica can hold it to about 500 entries a second. No test | Stop that replica. The monitor reports the stall | [More](../reviews/shares-archive-and-monitor.md) |
-| An archive's store can choose which of one epoch's histories a restore takes, and can change the time that `--describe` prints. No test | Compare the count of entries with the monitor's | [More](../reviews/shares-archive-and-monitor.md) |
-| A running monitor reads each object of the archive once, so it misses a segment that is lost later, or a piece that is changed later. No test | Keep an archiver running, which checks every five minutes, and heed `ArchiveWasDamaged` | [More](../reviews/shares-archive-and-monitor.md#what-was-mended) |
-| If two fleets start their archives in one empty place at once, one can overwrite the other's `archive.toml`. No test | Give each fleet its own place | [More](../reviews/paging-holes-and-formats.md#read-without-a-finding) |
-| After a fork, `log check --witnesses` only says to try again, for every new proof. No test | Ask the operator for the monitor's findings | [More](../../docs/spec/log-monitor.md#requiring-them) |
 
 ### Load
 
@@ -65,7 +59,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A burst delays its tenant's later borrowers until it is served | Add notaries | [More](burst-delays-later-borrowers.md) |
 | A holder of many tickets, or of one without a `jti`, who saves up places and shows them from many addresses, keeps that tenant's other borrowers out | Give each borrower one ticket, with a `jti` | |
 | A fleet [under load](../../docs/performance.md#load) misses [its targets](../targets-0.5.0.md#a-fleet) for waits, goodput and capacity | Add notaries | [More](waits-near-capacity.md) |
-| When the leader's region is lost, the log can pause for just over 2 s, and a borrower elsewhere can wait just over 5 s. A POST can fail if its notary is cut off from the log for 12 s | Leave spare notaries in each region | [More](lost-region-over-five-seconds.md) |
+| When the leader's region is lost, the log can pause for just over 2 s, and a borrower elsewhere can wait just over 5 s | Leave spare notaries in each region | [More](lost-region-over-five-seconds.md) |
 | On real machines, a flood of three times the capacity failed small tenants' borrowers too, and at 80% load 4 to 5% went to another region. From cold, a notary that dies just before its challenge costs the login a session | Add notaries | [More](left-open-in-admission-and-failover.md) |
 | Tenants take turns, so the largest bears an overload, and waits up to 40% longer than in one line | Add notaries | [More](burst-delays-later-borrowers.md) |
 | In an upgrade that changes the protocol, old and new notaries can't take each other's overflow | Leave spare room in both pools | [More](old-pool-cannot-overflow.md) |
@@ -75,6 +69,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
+| A series of statements that is shorter than its template asks gives no proof, if the bank has no list of them, since a proof can't hold a 404 | Add `"partial": true` | [More](a-series-could-stop-anywhere.md) |
+| Some honest pages are refused under a draft from a list of definitions, a table with `rowspan`, or one with accounts in columns. No test | Use the bank's JSON | |
 | In Firefox with first-party isolation, the extension doesn't notice a login at a bank whose page fetches nothing by script | Press "I've logged in" | [More](firefox-isolation-hides-cookies.md) |
 | A row of markup is refused if it gains a tag outside its free cells, or if four or more of a tag's held classes change order | Hold less, or use the bank's JSON | [More](row-with-a-badge.md) |
 | An older template of markup refuses a page with a wrapper around its row, or with any amount, even `9.00`, outside a list of all | Add `depth` or `other_amounts`, or draft again | [More](depth-was-optional.md) |
@@ -127,13 +123,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
-| `bytes:` shows a range of a UTF-16 page as UTF-8 if only a hidden byte order mark names the encoding. No test | Show the whole body | [More](../fuzzing-0.6.0.md) |
 | `template new` can't write pages by a cursor in a body, and with `--new-id` can write a request that `draft` refuses for lack of `no_uploads`. No test | Write `pages` by hand, and add `--no-uploads` | [More](../reviews/statements-trial.md#findings) |
 | `template new --next` leaves out a login cookie that you don't name, if another hole differs between the two requests, and `draft` then says that the login has expired. No test | Name the cookie with `--hole` | [More](../many-banks.md#a-newcomers-trial) |
 | A request such as `days=90` states no period for its table. Each file of a series is labelled as a page, and a table's totals name no currency. No test | Ask by two dates if the bank can, and put the currency in the table's label | [More](../many-banks.md#a-newcomers-trial) |
-| The check of a table's period passes a day that the request has under any name, even one that the bank ignores. No test | Read the request | [More](../many-banks.md#a-newcomers-trial) |
 | A zstd frame's checksum and stated size go unchecked, and up to 4 KB may follow a brotli stream. TLS authenticates those bytes. No test | None | [More](../reviews/paging-holes-and-formats.md#low) |
-| A verifier accepts a cut in the head of a request of any length, though an honest prover cuts only one of over 16,384 bytes. No server is known to [misread such a cut](../../docs/spec/argument.md#what-doesnt-go-through) | None | [More](../reviews/paging-holes-and-formats.md#low) |
 | A witness's signature is read only in Ed25519, and C2SP recommends ML-DSA-44 | Choose witnesses that sign in Ed25519 | [More](../reviews/paging-holes-and-formats.md#low) |
 | The dashboard has never been opened in Grafana. A model ran its queries against Prometheus | None | |
 | The npm package and the wheel name their licence but lack its text, and the Kotlin jar states no version. No test | Copy the licence from the repository | [More](../reviews/upgrade-0.6.0.md) |
@@ -218,6 +211,26 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A cap misses `USD 50000`, and amounts in scripts and attributes (open)](whole-amounts-and-scripts-outside-a-list.md)
 - [The borrower can't choose which of several rows is proved](borrower-cannot-choose-a-row.md)
 - [A rate after a sum makes its row a title (open)](rate-after-a-sum-is-a-title.md)
+- [A capped export was proved whole](a-capped-export-was-whole.md)
+- [A borrower's choice reached a whole list](a-choice-reached-a-whole-list.md)
+- [A fee beside a direction was a refund](a-fee-beside-a-direction-was-a-refund.md)
+- [A memo passed for a table's closing line](a-memo-passed-for-a-closing-line.md)
+- [A partial table dropped a reversal](a-partial-table-dropped-a-reversal.md)
+- [A payment from zero passed for a balance](a-payment-from-zero-passed-for-a-balance.md)
+- [A series of statements could stop anywhere](a-series-could-stop-anywhere.md)
+- [A table cut decimals](a-table-cut-decimals.md)
+- [A table summed rows that moved no money](a-table-summed-rows-that-moved-no-money.md)
+- [A table was whole without its page's second list](a-table-was-whole-without-its-second-list.md)
+- [A table's days were UTC's](a-tables-days-were-utcs.md)
+- [A table's signs and unit were guessed](a-tables-signs-and-unit-were-guessed.md)
+- [An amendment chose a field's value, or which rows count](amendment-chose-what-counts.md)
+- [An amendment of JSON dropped a debt, or let a loan count](amendment-of-json-hid-a-debt.md)
+- [An amendment loosened a flag that the author held](an-amendment-loosened-a-held-flag.md)
+- [An amendment loosened a table's role](an-amendment-loosened-a-tables-role.md)
+- [A sign that was never tried ended a list](an-untried-sign-ended-a-list.md)
+- [Ordinary exports couldn't be drafted](ordinary-exports-could-not-be-drafted.md)
+- [`partial` waived every check of a table](partial-waived-every-check.md)
+- [The oldest row's sign went unconfirmed](the-oldest-rows-sign-went-unconfirmed.md)
 
 ## What else a page can be taken for
 
@@ -253,6 +266,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Under a shape, a mask or `99999999` linked two people](shapes-link-by-a-mask.md)
 - [Pages that nginx had cached passed as fresh](nginx-caches-what-the-standard-forbids.md)
 - [`unknown` or `c-0000000000` linked two people](word-links-two-people.md)
+- [A client's certificate was a second login under version 4](certificate-is-a-second-login.md)
+- [A memo in a PDF forged the next page](memo-in-a-pdf-forges-the-next-page.md)
+- [`--allow-v1-template` waived every doubt without a template](one-flag-waived-every-doubt.md)
+- [An optional cookie was a second login](optional-cookie-was-a-second-login.md)
+- [A short request could be cut in its head](short-request-could-be-cut.md)
+- [Every page passed for the first request](every-page-passed-for-the-first-request.md)
 
 ## Stored proofs, and limits on effort
 
@@ -262,6 +281,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A stated header of commas made `verify` take 5 GB](long-header-exhausts-verifier.md)
 - [Released proofs of markup stopped opening](released-proofs-stopped-opening.md)
 - [Two kinds of stored proof were valid though they may be false](old-proofs-with-two-more-doubts.md)
+- [A file's titles cost each row again](titles-cost-each-row.md)
+- [A stored proof met a date's `to` with an Iranian year](stored-proof-took-an-iranian-year.md)
 
 ## Revocation lists, authorities and the lender's page
 
@@ -294,6 +315,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [An older trust file undid revocations in the service and the lender's page](older-trust-file-undid-revocations.md)
 - [One wrong revocation list refused proofs after its file was mended](wrong-crl-outlasts-its-file.md)
 - [A borrower could amend a template that was built into the lender's page](a-borrower-could-amend-a-built-in-template.md)
+- [A damaged revocation list undid a revocation](bad-crl-undoes-a-revocation.md)
+- [A withdrawal signed a file's other changes anew](withdrawal-signed-other-changes.md)
 
 ## What a proof shows
 
@@ -325,6 +348,17 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A scan of 80 KB was too large to search](scanned-document-refused.md)
 - [A login that was renewed outside the proof wasn't veiled](login-renewed-outside-the-proof.md)
 - [The borrower's hang-up showed whether a hidden bound held](hang-up-showed-a-hidden-bound.md)
+- [A document's key opened more than its consent](a-documents-key-opened-more-than-its-consent.md)
+- [A saved memo could be a formula](a-saved-memo-could-be-a-formula.md)
+- [A capture was written despite `--keep /dev/null`, and never expired](capture-outstayed-its-welcome.md)
+- [Consent to one text covered another fact](consent-to-one-text-covered-another-fact.md)
+- [An edit showed the page's token, or a customer's nickname](edit-showed-a-token-or-a-nickname.md)
+- [A login that was hashed or encoded twice was shown](hashed-login-was-shown.md)
+- [`disclose --session` showed another session's login](one-session-showed-the-others-login.md)
+- [A PDF's title hid the login from the search](pdf-title-hid-the-login.md)
+- [The review omitted an edit's tags](review-omitted-an-edits-tags.md)
+- [The lender's page mishandled tables, and another tab's withdrawal](the-lenders-page-mishandled-tables.md)
+- [The review hid what a table shows](the-review-hid-what-a-table-shows.md)
 
 ## Drafts and trials
 
@@ -401,6 +435,13 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A total that no sample had passed for an account (partly open)](total-that-no-sample-has.md)
 - [A draft of markup holds what its samples' order happens to share](a-draft-holds-its-samples-order.md)
 - [Closed JSON that wasn't (partly open)](closed-json-that-was-not.md)
+- [A draft dropped answers, or gave them to other rows](a-draft-dropped-answers.md)
+- [A draft freed figures, links and icons without asking](a-draft-freed-figures-unasked.md)
+- [A draft matched words in its own way](a-draft-read-words-with-its-own-matcher.md)
+- [A draft let choices be combined as no sample had them](a-draft-recombined-choices.md)
+- [A page without its loans, or without its cursor, proved no debts](a-missing-section-or-cursor-proved-no-debts.md)
+- [`template revise` published a text that was called personal](revise-published-personal-text.md)
+- [A draft's doubts missed what the samples showed](a-drafts-doubts-missed-what-samples-showed.md)
 
 ## Where a login is sent, and how often
 
@@ -429,6 +470,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A pasted `getBalance` went out as `closeAccount`](own-key-changes-the-operation.md)
 - [A signed template with `{{employer}}.co.uk` could be filled with any site](subdomain-of-a-public-suffix.md)
 - [A template could have one POST of the borrower's sent many times](templates-word-repeats-a-post.md)
+- [A long POST was sent to a server that might not take its form](long-post-sent-without-a-rehearsal.md)
+- [A pasted payment was made again, and a GET could pay unasked](pasted-payment-was-made-again.md)
+- [The flow misreported every failure of a renewed POST](renewed-post-misreported-every-failure.md)
+- [A renewed token was cut at an escape, or left encoded](renewed-token-was-cut.md)
 
 ## Counting a login's lost sessions
 
@@ -454,6 +499,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A PIN in a cookie or a path, or a long passphrase, could lose three sessions](pin-in-a-cookie-gets-three-sessions.md)
 - [Failed set-ups aren't counted against a login](failed-set-ups-not-counted.md)
 - [In npm, a session ran before an async store had kept its count](async-count-not-awaited.md)
+- [A drain could spend a guessable login](drain-spent-a-guessable-login.md)
+- [A long login of words was never counted](long-wordy-login-was-never-counted.md)
+- [One lost session spread to every login of a host](lost-count-spread-to-every-login.md)
+- [In npm, a prepared session ran before its count was stored](prepared-session-outran-its-count.md)
 
 ## Where a response ends
 
@@ -496,6 +545,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [JSON Lines that were cut after the first passed for a whole page](json-lines-cut-after-the-first.md)
 - [Two bytes before a pause passed for close_notify, and lost a POST](two-bytes-passed-for-close-notify.md)
 - [A later failure threw a POST's capture away](later-failures-lost-a-posts-capture.md)
+- [A page as long as a ticket was skipped](page-passed-for-a-ticket.md)
 
 ## Failover, waits and advice
 
@@ -530,6 +580,22 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A POST was lost if every relay was down for the template's next request](relays-down-after-a-post.md)
 - [A POST was lost if log time leapt during its session](a-leap-of-log-time-lost-a-post.md)
 - [`probe` passed a server that speaks only HTTP/2](probe-passed-a-silent-server.md)
+- [The early dial spent a session's retry](early-dial-spent-the-retry.md)
+- [A busy fleet was reported as a bank that gave no token](expiring-template-blamed-the-bank.md)
+- [One unanswered hello made a session twice as large](late-survey-answer-picked-aes256.md)
+- [The time that a login took counted as the page's age](login-time-counted-as-age.md)
+- [A notary that had just lost the log stalled handshakes for 25 s](lost-log-stalled-the-handshake.md)
+- [A second of silence cost a whole set-up](one-late-heartbeat-cost-a-set-up.md)
+- [One Ctrl-C under `npm run` lost a POST](one-stop-counted-as-two-signals.md)
+- [A template's later pages went to the back of the line](place-expired-mid-template.md)
+- [A POST was lost if the log was away for 12 s](post-lost-to-twelve-seconds-without-the-log.md)
+- [A POST was sent into a session that the log was sure to refuse](post-sent-into-a-doomed-session.md)
+- [A prepared POST was sent through a notary that had lost the log](post-sent-to-a-notary-without-the-log.md)
+- [A POST was sent under the keys of a notary that had gone silent](post-sent-under-a-silent-notary.md)
+- [A POST was sent with no time left, and `--max-time` cut it off](post-sent-with-no-time-left.md)
+- [A POST that was answered by a redirect kept nothing](redirected-post-kept-nothing.md)
+- [A relay cut a slow download](relay-cut-a-slow-download.md)
+- [On a weak link, a template's pages missed their minute](weak-link-missed-the-minute.md)
 
 ## The packages and the extension
 
@@ -557,6 +623,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A stale second cookie stopped the extension](second-cookie-stopped-the-flow.md)
 - [A device with a slow disk blamed the bank](slow-disk-blamed-the-bank.md)
 - [In npm, a session ran though its count couldn't be stored](unstored-count-let-the-session-run.md)
+- [Android's wipe dropped or widened the marketplace's own cookies](android-dropped-host-cookies.md)
+- [In npm, many small pages cost another call its POST](npm-small-pages-cost-a-post.md)
+- [In npm, one `verify` stopped every login](npm-verify-deadlocked-logins.md)
+- [The packages dropped a capture that lacked its attestation](packages-dropped-an-unattested-capture.md)
+- [A program that restarted forgot its lost sessions](packages-forgot-their-counts.md)
+- [A borrower was stuck with one account](a-borrower-was-stuck-with-one-account.md)
 
 ## Admission and full links
 
@@ -585,6 +657,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A long request starved at a small notary, and blocked its tenant's line](long-request-blocks-its-line.md)
 - [In a flood, borrowers who kept coming back took all of a notary's time (open)](overdue-borrowers-swamped-a-notary.md)
 - [Faults of admission and failover that we weighed and left (open)](left-open-in-admission-and-failover.md)
+- [A report of demand cut its notary off from the log](demand-report-cut-a-notary-off.md)
+- [The relay and the service ignored the limit on open files](listeners-ignored-the-file-limit.md)
 
 ## Restores, and which history is the log's
 
@@ -634,6 +708,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`log recover` took a deposed leader's digest, though another folder had the confirmed one](recovery-preferred-a-deposed-leaders-digest.md)
 - [A restore into more seats forked the log](restore-into-more-seats-forked-the-log.md)
 - [Hosts that were described resumed the old log before they adopted](described-hosts-resumed-before-adopting.md)
+- [`restore` called described hosts "not described" after a change of seats](restore-refused-hosts-that-erased-their-keys.md)
 
 ## Old, copied and cloned disks
 
@@ -732,6 +807,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Two guards against thieves halted honest logs](guards-against-thieves-halted-honest-logs.md)
 - [A notary behind one follower got no key](lone-followers-refusal-never-counted.md)
 - [A replica that lost power during a change of seats waited 30 s for its leader](append-waited-on-a-replaced-connection.md)
+- [One silent name server kept replicas from dialling each other again](slow-name-server-halted-the-log.md)
 
 ## Reading and auditing the log
 
@@ -744,6 +820,22 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A proof still verified with another receipt in it](proof-with-a-swapped-receipt.md)
 - [A revoked replica told `log audit` where the seats were](revoked-replica-misleads-the-audit.md)
 - [A restarted replica showed a checkpoint from before entries that it had confirmed](stale-checkpoint.md)
+- [A store could choose a restore's history, and set its time and members](a-store-chose-what-was-restored.md)
+- [On a narrow link the archiver fell behind, or stopped for good](archive-stalled-on-a-narrow-link.md)
+- [Damage to an old part of an archive went unnoticed](archive-was-never-read-again.md)
+- [After the log had grown, an archiver stayed ready on a stale copy](archiver-kept-its-first-seats.md)
+- [After a fork, `log check --witnesses` only ever said to try again](check-retried-for-ever-after-a-fork.md)
+- [The audit and the monitor each passed a log that had lost entries](checks-passed-a-log-that-went-back.md)
+- [From afar, `status` said nothing of a replica that kept lost entries](far-status-hid-lost-entries.md)
+- [A first audit on a narrow link kept the monitor from seeing a rollback](first-audit-blinded-the-monitor.md)
+- [One flipped bit left nothing of an archive to restore](first-piece-voided-the-archive.md)
+- [A backup that was meant for a bucket went to a local folder](mistyped-bucket-became-a-folder.md)
+- [One damaged segment kept all later entries of an archive from being recovered](one-bad-segment-hid-the-rest.md)
+- [`log recover` exited with 0, and left a cut-off backup's segments unread](recover-skipped-an-unfinished-backup.md)
+- [`log recover` never finished with a slow signer, and crawled across regions](slow-signer-stopped-recover.md)
+- [A store's settings and answers could crash or stall the tools, or leak a token](stores-settings-and-answers-crashed-the-tools.md)
+- [Two fleets could start archives in one place](two-fleets-in-one-archive.md)
+- [An object that could not be read voided the archive, or was silently left out](unreadable-object-voided-the-archive.md)
 
 ## Keys, revocations and dates
 
@@ -795,6 +887,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`log recover` could still leave a stolen pod's lost key valid](recovery-left-a-stolen-key-valid.md)
 - [A replica's key logged entries in a notary's name](replica-key-spoke-for-notaries.md)
 - [A restored folder missed a stolen host's key in use](restored-folder-missed-a-roster-key.md)
+- [A leased notary that had started hundreds of times could not be revoked](restarted-pod-could-not-be-revoked.md)
+- [`log seats` retired no key that it could not read, and could leave one that stopped a replica](seats-signed-from-unreadable-certificates.md)
+- [A slow registrar made its notaries rotate their keys every second](slow-registrar-flooded-the-log.md)
 
 ## Running and watching nodes
 
@@ -833,6 +928,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Screens that stopped listening, or said the wrong thing](stale-screens.md)
 - [An application that was given up still became a loan](withdrawn-application-becomes-a-loan.md)
 - [The spare key stranded waiting proofs](spare-key-stranded-waiting-proofs.md)
+- [A withdrawn amendment still approved loans](a-withdrawn-amendment-still-approved-loans.md)
+- [The example's officer was misled, or stuck](the-examples-officer-was-misled-or-stuck.md)
+- [An invalid proof made its bank green](an-invalid-proof-made-its-bank-green.md)
 
 ## Tests and tools
 
