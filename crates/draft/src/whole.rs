@@ -133,17 +133,19 @@ impl Draft {
         let request = &mut file["requests"][interview.request];
         let [outer, _, ..] = &lists_around(request, &field.name)[..] else { return Ok(()) };
         let is_title =
-            |it: &&Pointer| it.kind == Kind::Word && lists_around(request, &it.name) == [outer.clone()];
-        let Some(title) =
-            self.pointers.iter().find(is_title).filter(|_| request["lists"][outer].get("least").is_none())
-        else {
-            return Ok(());
-        };
+            |it: &(&String, &Value)| it.1["type"] == "word" && lists_around(request, it.0) == [outer.clone()];
+        let title = self.fields.iter().find(is_title).map(|it| it.0);
+        // Groups without a word have only their positions.
         let mut words: BTreeMap<usize, BTreeSet<String>> = BTreeMap::new();
         for kept in self.pages.iter().filter(|it| it.request == interview.request) {
-            let offers =
-                shape.offers(kept.request, &kept.page()).into_iter().filter(|it| it.field == title.name);
-            words.entry(kept.customer).or_default().extend(offers.map(|it| it.found.spelling));
+            let offers = shape.offers(kept.request, &kept.page());
+            let offers = offers.into_iter().filter(|it| it.field == *title.unwrap_or(&field.name));
+            let groups =
+                BTreeMap::from_iter(offers.filter_map(|it| Some((*it.rows.first()?, it.found.spelling))));
+            let word = |(number, word): (usize, String)| {
+                if title.is_some() { word } else { format!("group {number}") }
+            };
+            words.entry(kept.customer).or_default().extend((1..).zip(groups.into_values()).map(word));
         }
         let all = BTreeSet::from_iter(words.values().flatten());
         let usual = Vec::from_iter(
@@ -151,19 +153,20 @@ impl Draft {
         );
         let question = format!("{}.missing", field.name);
         interview.settle(&question);
-        if words.values().all(|it| !it.is_empty()) && !interview.is_freed(&question) {
+        let is_needed =
+            words.values().all(|it| !it.is_empty()) && request["lists"][outer].get("least").is_none();
+        if let Some(title) = title.filter(|_| is_needed && !interview.is_freed(&question)) {
             request["lists"][outer]["least"] = 1.into();
             interview.notes.push(format!(
-                "A page is refused if {} skips all its rows. If that means that nothing is owed, add --free {}.",
-                title.name,
+                "A page is refused if {title} skips all its rows. If that means that nothing is owed, add --free {}.",
                 interview.full_name(&question)
             ));
         }
-        if usual.is_empty() || all.len() == 1 {
+        if usual.is_empty() || all.len() == 1 || title.is_none() && usual.len() < all.len() {
             return Ok(());
         }
         interview.doubt(
-            Beside::of_rows(question, field.text.clone(), usual),
+            Beside { other_rows: usual, ..Beside::of_rows(question, field.text.clone(), Vec::new()) },
             &format!("a page meets the limit on {} without a kind of row that every sample has", field.name),
             "use a page that has each kind under a key of its own",
         )

@@ -122,7 +122,18 @@ impl Outlined {
         let place = freedoms::place(copies[0]);
         let value = |used: &Use| self.written_at(used, attribute.as_deref());
         let (sort, text) = match leeway {
-            Leeway::Field(_) | Leeway::Choice(_) | Leeway::Rows { counts: true } => return None,
+            Leeway::Field(_) | Leeway::Choice(_) => return None,
+            Leeway::Rows { counts: true } => {
+                let groups = Vec::from_iter(uses.iter().filter(|it| !it.span.is_empty()));
+                let has_two =
+                    groups.windows(2).any(|it| (it[0].page, &it[0].rows) == (it[1].page, &it[1].rows));
+                let groups = examples(groups.iter().map(|it| self.row_at(it.page, it.span.start)));
+                let text = format!(
+                    "Any number of groups in {place} that all count, so that neither a group's position nor a tab or title \
+                     outside it may tell what it is. The samples have {groups}"
+                );
+                (has_two && !is_uncounted).then_some((Refused::Rows, text))?
+            }
             Leeway::Rows { .. }
                 if *is_uncounted || !has_others && uses.iter().any(|it| it.span.is_empty()) =>
             {

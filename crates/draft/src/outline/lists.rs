@@ -1,6 +1,6 @@
 //! Writing an outline's lists: rows without fields, rows that count, and sections of those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde_json::json;
 
@@ -153,12 +153,19 @@ impl Writer<'_, '_, '_> {
         (0..self.customers.len()).map(|page| of_page(page).into_values().collect()).collect()
     }
 
-    /// The options of the `title` that every page has among its `sections`, in the first page's order.
+    /// The options of the `title` that every page has among its `sections`, in the first page's order. One recurs
+    /// if all pages have it equally often.
     fn usual_titles(&self, title: Option<&Site>, sections: &[Run]) -> Vec<usize> {
-        let (pages, mut seen) = (self.titles(title, sections), BTreeSet::new());
-        let is_usual =
-            |option: &usize| pages.iter().all(|it| it.contains(&Some(*option))) && seen.insert(*option);
-        pages[0].iter().flatten().copied().filter(is_usual).collect()
+        let pages = self.titles(title, sections);
+        let count =
+            |page: &[Option<usize>], option: usize| page.iter().filter(|it| **it == Some(option)).count();
+        let is_usual = |&(at, option): &(usize, usize)| {
+            let mut counts = pages.iter().map(|it| count(it, option));
+            let is_first = count(&pages[0][..at], option) == 0;
+            counts.all(|it| if is_first { it > 0 } else { it == count(&pages[0], option) })
+        };
+        let own = pages[0].iter().enumerate().filter_map(|(at, option)| Some((at, (*option)?)));
+        own.filter(is_usual).map(|it| it.1).collect()
     }
 
     /// The `required` sections in turn, with a `list` of any others wherever a sample has one. There is nothing if the

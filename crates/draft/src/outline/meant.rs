@@ -8,7 +8,7 @@ use super::{
     figures::may_have_amount,
     rulings::{self, Ruling},
     run::{Run, texts},
-    token::plain,
+    token::{amounts, plain},
 };
 use crate::{
     Beside, Kind, Pointer, Result,
@@ -154,6 +154,45 @@ impl Outlined {
         )
     }
 
+    /// Asks about an uncounted row that has the sum of those above it, if rows that count follow it. Its words may be all
+    /// that tells the two groups apart.
+    fn review_subtotals(
+        &self,
+        interview: &mut Interview,
+        freedoms: &[Freedom],
+        field: &Pointer,
+    ) -> Result<()> {
+        let values = rulings::taken(freedoms, |name| name == field.name);
+        let values = BTreeMap::from_iter(
+            values.filter_map(|it| Some(((it.page, *it.rows.last()?), amounts(&it.value, true).pop()))),
+        );
+        let (mut sum, mut subtotals) = (0_i128, Vec::new());
+        for ((&row, text), &next) in self.rows.iter().zip(self.rows.keys().skip(1)) {
+            let node = self.lineage(row.0, row.1).find(|it| it.span.start == row.1);
+            let gap =
+                node.filter(|_| next.0 == row.0).and_then(|it| self.pages[row.0].get(it.span.end..next.1));
+            let goes_on = gap.is_some_and(|it| it.trim_ascii().is_empty());
+            match values.get(&row) {
+                Some(amount) if goes_on => sum = sum.saturating_add(amount.unwrap_or(0)),
+                _ => {
+                    let is_sum = sum != 0 && amounts(text, true).contains(&sum);
+                    subtotals.extend((goes_on && is_sum && values.contains_key(&next)).then(|| text.clone()));
+                    sum = 0;
+                }
+            }
+        }
+        let rows = Beside::of_rows(format!("{}.groups", field.name), field.text.clone(), subtotals);
+        if rows.other_rows.is_empty() || interview.is_capped(&field.name) {
+            interview.settle(&rows.name);
+            return Ok(());
+        }
+        interview.doubt(
+            rows,
+            &format!("{} may come from the rows above a total and from those below it, whatever that total says of them", field.name),
+            "call that total `later`",
+        )
+    }
+
     fn review_totals(&self, interview: &mut Interview, samples: &Samples, field: &Pointer) -> Result<()> {
         let of_customer = |customer: usize| {
             let rows = self.rows.iter().filter(|it| self.customers[it.0.0] == customer);
@@ -202,6 +241,7 @@ impl Meant for Outlined {
                 rulings::check_total(samples.shape, (&freedoms, &pages), &field.name, words)?;
             }
             self.review_totals(interview, samples, field)?;
+            self.review_subtotals(interview, &freedoms, field)?;
         }
         self.script.iter().try_for_each(|it| it.review(interview, samples))
     }

@@ -188,6 +188,8 @@ fn with_field(
         _ if !aligner.interview.questions.is_empty() => Some(false),
         _ if are_pairs && (!is_item(node) || !aligner.is_in_row) => aligner.is_in_row.then_some(false),
         [count] if count == 1 || labels.len() == 1 && !have_one_label => aligner.is_in_row.then_some(false),
+        // As many lists in every sample may be the panels of some tabs.
+        [_] if has_inner_item(node) => aligner.is_in_row.then_some(false),
         _ => Some(true),
     };
     let question = format!("{}.list{}", mark.pointer.name, aligner.depth);
@@ -205,7 +207,7 @@ fn with_field(
             aligner.interview.choose(question, text, options.map(str::to_owned).into())? == Some(1)
         }
     };
-    if !is_list {
+    if !is_list || aligner.interview.refused.has(Refused::Rows, (0, node.span.start)) > 0 {
         return Ok(Vec::new());
     }
     adopt_empty_sections(aligner, runs, classes, own);

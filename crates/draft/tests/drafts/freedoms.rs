@@ -161,7 +161,7 @@ fn a_subtotal_cannot_pass_for_an_id() {
     assert_eq!(drafted(&samples, said).asked(), ["Subtotal"]);
     let (honest, twice) =
         (table("1|$3,000.00;2|$3,000.00"), table("1|$1,500.00;2|$1,500.00;Subtotal|$3,000.00"));
-    drafted(&samples, &format!("{said}; uncounted Subtotal")).judge(&[&honest], &[&twice]);
+    drafted(&samples, &format!("{said}; uncounted Subtotal; free funds.groups")).judge(&[&honest], &[&twice]);
     drafted(&[samples[0].clone(), table("51901|$1.00")], said).judge(&[&honest], &[&twice]);
 }
 
@@ -283,4 +283,53 @@ fn a_code_after_an_id_is_no_part_of_it() {
     assert_eq!(drafted(&samples, said).asked(), ["{acct}-50"]);
     drafted(&samples, &format!("{said}; uncounted -50"))
         .judge(&[&table("1-01|$9,000.00")], &[&table("1-50|$9,000.00")]);
+}
+
+#[test]
+fn groups_that_only_their_position_tells_apart_all_count_only_on_the_authors_word() {
+    let tables = |cells: &&str| format!("<div><table>{}</table></div>", rows(cells));
+    let cards = |cells: &&str| {
+        let cards = cells
+            .split(';')
+            .filter_map(|it| it.split_once('|'))
+            .map(|it| format!("<p><i>{}</i><b>{}</b></p>", it.0, it.1));
+        format!("<div>{}</div>", String::from_iter(cards))
+    };
+    for (panel, said) in [
+        (&tables as &dyn Fn(&&str) -> String, "set funds.list2=1"),
+        (&cards, "set funds.list2=2; uncounted freedom groups"),
+    ] {
+        let of = |panels: [&str; 2]| {
+            page(&format!("<nav>Deposits, Loans</nav>{}", String::from_iter(panels.iter().map(panel))))
+        };
+        let samples =
+            [of(["1101|$6,000.50;1202|$4.00", "1303|$9.00"]), of(["2101|$8.00", "2202|$1.00;2303|$2.00"])];
+        assert!(["funds.list", "groups"].iter().any(|it| freedoms(&samples, FUNDS).contains(it)));
+        drafted(&samples, &format!("{FUNDS}; {said}; harmless "))
+            .judge(&[&of(["1|$9,000.00", "2|$1.00"])], &[&of(["1|$1.00", "2|$9,000.00"])]);
+    }
+}
+
+#[test]
+fn a_limit_needs_as_many_panels_as_every_sample_has() {
+    let of = |panels: &[&str]| {
+        page(&String::from_iter(panels.iter().map(|it| format!("<div><table>{}</table></div>", rows(it)))))
+    };
+    let samples =
+        [of(&["1101|$300.50;1202|$4.00", "1303|$9.00"]), of(&["2101|$8.00", "2202|$1.00;2303|$2.00"])];
+    drafted(&samples, &format!("{DEBT}; set debt.list2=2; free debt.unread"))
+        .judge(&[&of(&["1|$1.00", "2|$1.00"])], &[&of(&["1|$1.00"])]);
+}
+
+#[test]
+fn groups_that_end_with_their_totals_are_doubted() {
+    let samples = [
+        table("1101|$6,000.50;1202|$4.00;All deposits|$6,004.50;1303|$9.00;All loans|$9.00;1404|$3.00"),
+        table("2101|$8.00;All deposits|$8.00;2202|$1.00;2303|$2.00;All loans|$3.00;2404|$5.00;2505|$6.00"),
+    ];
+    drafted(&samples, &format!("{FUNDS}; uncounted All")).doubts("funds.groups", "All deposits");
+    drafted(&samples, &format!("{FUNDS}; later All; harmless ")).judge(
+        &[&table("1|$9,000.00;All deposits|$9,000.00")],
+        &[&table("1|$1.00;All deposits|$1.00;2|$9,000.00")],
+    );
 }

@@ -259,3 +259,25 @@ fn balances_that_are_added_up_over_several_fetches_are_doubted() {
     drafted("").doubts("funds.moved", "");
     drafted("date day=2027-01-08; set day.from=2027-01-01").text();
 }
+
+#[test]
+fn a_heading_among_the_rows_of_json_is_doubted() {
+    let of = |name: &str, items: &Value| json!({"name": name, "items": items});
+    let (row, heading) =
+        (json!({"view": "account", "sum": "300.50"}), json!({"view": "header", "title": "Loans"}));
+    let said = "name holder=Ann; amount funds=300.50; set funds.at_least=200; free rest";
+    let drafted = |items: Value| of_json(["Ann", "Bob"].map(|name| of(name, &items)), said);
+    drafted(json!([heading, row])).doubts("funds.headings", "Loans");
+    drafted(json!([row, heading])).text();
+}
+
+#[test]
+fn groups_of_json_that_every_sample_has_are_doubted_whether_their_titles_are_held_or_free() {
+    let group = |title: &str, sum: &str| json!({"title": title, "items": [{"no": "a", "sum": sum}]});
+    let samples = ["Ann", "Bob"]
+        .map(|name| json!({"name": name, "groups": [group("Loans", "300.50"), group("Cards", "7.00")]}));
+    let said = format!("{OWED}; set debt.end2=fewer_than:9");
+    of_json(samples.clone(), &format!("{said}; hold groups.title=Loans|Cards"))
+        .doubts("debt.missing", "Cards");
+    of_json(samples, &said).doubts("debt.missing", "group 2");
+}
