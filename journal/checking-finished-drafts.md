@@ -25,3 +25,16 @@ Narrowing works by trial. The draft edits the finished template, and keeps the e
 
 - We first failed a draft if a page with an uncounted text outside rows still matched. One generated bank in sixty has the same title as a harmless text elsewhere, so the check now asks whether a slot took it.
 - Showing twelve examples of each unread place buried the debts among nicknames. Examples are now grouped by the outline's own words.
+- We took a number after a bracket for a count, so the first figure of `rgb(128, 0, 0)` was hidden in its question. The scripted author didn't know the colour then, and five generated banks in 300 gave a false verdict.
+- We left lists of sections out of the check, as if they were a field's. [They are not](bugs/groups-that-nothing-inside-tells-apart.md).
+
+## Figures
+
+`layouts PROGRAM --seed 5000 --count 300 --insertions 2`, with ten samples and ten honest borrowers at each bank:
+
+| Program | False verdicts | Refused drafts | Honest borrowers with a proof | Of those, `changed` |
+|---|--:|--:|--:|--:|
+| 0.6.0 | 109 | 4 | 96.7% | 1.1% |
+| With these checks | 6 | 8 | 95.4% | 2.2% |
+
+The six were the five colours, and one code that the scripted author didn't recognise beside an id. After both were mended, a run from seed 6000 was stopped at 129 banks, with no false verdict, 3 refused drafts, and proofs for 95.7%. Neither run has the questions about groups.
