@@ -19,4 +19,4 @@ A lookalike is sought among an element's siblings, outwards, until a label that 
 
 ## What remains
 
-An officer can still accept a footer that says "These are amounts that you owe", and an author a misleading heading. Both see those words. A new key with a text in a row of JSON is still `open` unless a list takes `all`, though its hidden value may be the kind of an account.
+An officer can still accept a footer that says "These are amounts that you owe", and an author a misleading heading. Both see those words. A new key with a text is `open` beside a list of JSON that takes `one` or `some`, though its hidden value may say what the whole list is. We first left it `open` in the rows too, and left titles and labels to the keys' holders. [Both gave a false `valid`](bugs/amendment-moved-a-label-or-hid-a-kind.md).

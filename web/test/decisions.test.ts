@@ -164,7 +164,7 @@ test("a proof of a changed page gets no loan until the author's amendment, and t
 });
 
 test("one press decides each proof whose changes are then all accepted, however long it has waited", async () => {
-  const old = demo.read("harbor-app.json").replace('"visit":', '"phone":').replace('"limit":', '"credit":');
+  const old = demo.read("harbor-app.json").replace('"visit":', '"phone":').replace('"email":', '"fax":');
   writeFileSync(demo.file("brief.json"), JSON.stringify({ ...JSON.parse(old), max_age: "1s" }));
   demo.run("template", "sign", "brief.json", "--key", "template.key");
   site = await Ledgerlight.start(demo, { templates: ["brief.json"] });

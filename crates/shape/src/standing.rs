@@ -31,20 +31,24 @@ impl Shape {
         // A known key can be named as if it were new.
         let place = key.map_or_else(|| new.place.clone(), |key| pointer(&new.place, key));
         let is_nothing_new = sort == Sort::EmptyList || sort == Sort::Null && key.is_some();
+        // It may be what tells a loan from a deposit, or a declined payment from one that was made.
+        let may_tell_kind = matches!(sort, Sort::Value | Sort::Nested | Sort::True | Sort::False);
         let mut tables = (0..self.requests.len()).filter_map(|request| self.table(request));
         if tables.any(|table| {
             table.reads(&place)
                 || table.holds_flag(&place)
+                || table.is_in_row(&place) && may_tell_kind
                 || table.could_end_at(&new.place) && !is_nothing_new
         }) {
             return Reach::Rows;
         }
 
-        let (mut is_in_json, mut is_in_row, mut old) = (false, false, None);
+        let (mut is_in_json, mut is_in_row, mut is_beside_amount, mut old) = (false, false, false, None);
         for mut root in self.requests.iter().filter_map(|it| it.body.json().cloned()) {
             root.visit(&mut |node| {
                 is_in_json |= node.place == new.place;
                 is_in_row |= matches!(&node.form, Form::Rows { row, .. } if is_within(&place, &row.place));
+                is_beside_amount |= is_within(&place, &node.place) && self.has_own_amount(node);
                 old = old.take().or_else(|| (node.place == place).then(|| node.clone()));
             });
         }
@@ -59,13 +63,21 @@ impl Shape {
         };
         match () {
             _ if !is_in_json => Reach::Beside,
-            _ if may_hide_row && self.has_list_of_all() || is_in_row && held.iter().any(is_flag) => {
-                Reach::Rows
-            }
-            _ if held.iter().any(is_flag) || is_in_row && (is_flag(&sort) || !held.is_empty()) => {
-                Reach::Meaning
-            }
+            _ if may_hide_row && self.has_list_of_all() => Reach::Rows,
+            _ if is_in_row && (may_tell_kind || held.iter().any(is_flag)) => Reach::Rows,
+            _ if is_beside_amount && matches!(sort, Sort::Value | Sort::Nested) => Reach::Rows,
+            _ if held.iter().any(is_flag) || is_in_row && !held.is_empty() => Reach::Meaning,
+            _ if is_beside_amount && is_flag(&sort) => Reach::Meaning,
             _ => Reach::Beside,
+        }
+    }
+
+    /// Whether `node` has an amount that stands in no list of its own, and so describes one account as a row does.
+    fn has_own_amount(&self, node: &Node) -> bool {
+        match &node.form {
+            Form::Field(index) => matches!(self.fields[*index].kind, Kind::Amount { .. }),
+            Form::Object(members) => members.iter().any(|(_, it)| self.has_own_amount(it)),
+            _ => false,
         }
     }
 }

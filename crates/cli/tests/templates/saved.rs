@@ -377,13 +377,14 @@ fn an_amendment_is_checked_against_a_page() {
             "amend t.json --key key -o a.json --response page --ignore /requests/0/json/accounts/0={flags}"
         ))
     };
-    let tiered = || ANN.replace("\"no\"", "\"tier\"").replace("6000", "60");
-    let closed = || ANN.replace("}]", r#"}, {"kind": "CHECKING", "sum": "9000.00", "closed": true}]"#);
-    amend(tiered(), "teir:{value}").refused(1, "the pages lack");
-    amend(closed(), "closed:true").refused(1, "only some rows have");
+    let tiered = || ANN.replace(r#""no""#, r#""tier": null, "no""#).replace("6000", "60");
+    let closed = || ANN.replace("}]", r#"}, {"kind": "CHECKING", "sum": "9000.00", "closed": null}]"#);
+    amend(tiered(), "teir:null").refused(1, "the pages lack");
+    amend(closed(), "closed:null").refused(1, "only some rows have");
+    amend(closed().replace("null", "true"), "closed:true --free closed:true").refused(1, "new template");
     assert_eq!(desk.read("a.json"), None);
-    amend(tiered(), "tier:{value}").ok();
-    amend(closed(), "closed:true --free closed:true").ok();
+    amend(tiered(), "tier:null").ok();
+    amend(closed(), "closed:null --free closed:null").ok();
 }
 
 const DRAFT_OF_TWO_PAGES: &str = "draft request.json -o t.json --id owner=10203 --link owner --set owner.pattern=[0-9]{5} --id tx=t1 \
@@ -445,8 +446,8 @@ fn an_amendment_is_checked_against_all_pages_together() {
     let desk = drafted_from_two_pages("");
     desk.run("sign t.json --key key").ok();
     let amend = |marked: &str| {
-        desk.write(marked, &desk.read(marked).unwrap().replace(r#""no""#, r#""reversed": true, "no""#));
-        desk.run("amend t.json --key key -o a.json --response ann1.json --response ann2.json --ignore /requests/0/json/rows/0=reversed:true")
+        desk.write(marked, &desk.read(marked).unwrap().replace(r#""no""#, r#""reversed": null, "no""#));
+        desk.run("amend t.json --key key -o a.json --response ann1.json --response ann2.json --ignore /requests/0/json/rows/0=reversed:null")
     };
     amend("ann2.json").refused(1, "only some rows have");
     amend("ann1.json").ok();

@@ -176,9 +176,11 @@ impl Table {
 
     /// Whether a value at `place` could tell of rows that a whole list lacks, since it stands on its page and in no row.
     pub(crate) fn could_end_at(&self, place: &str) -> bool {
-        !self.is_partial()
-            && is_within(place, &self.page.node.place)
-            && !is_within(place, &self.row.node.place)
+        !self.is_partial() && is_within(place, &self.page.node.place) && !self.is_in_row(place)
+    }
+
+    pub(crate) fn is_in_row(&self, place: &str) -> bool {
+        is_within(place, &self.row.node.place)
     }
 
     /// Whether the value at `place` is or holds one that it reads. Another sort of value would be read as blank.

@@ -322,7 +322,7 @@ fn no_change_of_json_hides_a_debt_or_ends_its_list() {
 }
 
 #[test]
-fn no_amendment_turns_a_flag_of_a_row_that_counts() {
+fn no_amendment_covers_what_could_tell_the_kind_of_a_row_that_counts() {
     let row = json!({"isLoan": false, "lien": null, "balance": "{funds}"});
     let mut template =
         of_request(request("/me", json!({"name": "{holder}", "frozen": false, "accounts": [row]})));
@@ -334,9 +334,13 @@ fn no_amendment_turns_a_flag_of_a_row_that_counts() {
         (r#"Loan":false"#, r#"Loan":true"#, Standing::NeedsTemplate),
         (r#""isLoan":false,"#, "", Standing::NeedsTemplate),
         (r#"frozen":false"#, r#"frozen":true"#, Standing::NeedsAuthor),
-        ("null", r#""court""#, Standing::NeedsAuthor),
-        ("}]", r#","closed":true}]"#, Standing::NeedsAuthor),
-        ("}]", r#","icon":"pig"}]"#, Standing::Open),
+        (r#""lien":null,"#, "", Standing::NeedsAuthor),
+        ("null", r#""court""#, Standing::NeedsTemplate),
+        ("}]", r#","closed":true}]"#, Standing::NeedsTemplate),
+        ("}]", r#","type":"savings"}]"#, Standing::NeedsTemplate),
+        ("}]", r#","product":{"type":"savings"}}]"#, Standing::NeedsTemplate),
+        ("}]", r#","icon":null}]"#, Standing::Open),
+        ("}]", r#"}],"tier":"gold""#, Standing::Open),
     ] {
         let judged = Office::judges(&template, &page(&plain.replace(old, new)));
         assert_eq!(judged, (vec![standing], standing != Standing::NeedsTemplate), "{new}");
@@ -344,6 +348,24 @@ fn no_amendment_turns_a_flag_of_a_row_that_counts() {
     let office = Office::new(&template);
     let as_new_key = NewName { place: "/requests/0/json/accounts/0".into(), name: "isLoan:true".into() };
     refused(amend(&office.loan.template, &[as_new_key], &office.offline), Kind::Usage, "new template");
+}
+
+#[test]
+fn no_amendment_hides_a_value_beside_the_amount_of_a_lone_account() {
+    let skeleton = json!({"name": "{holder}", "accounts": [{"balance": {"amount": "{funds}"}}, "{skip}"]});
+    let mut template = of_request(request("/me", skeleton));
+    template["fields"]["funds"] = json!({"type": "amount", "like": "1234.56", "at_least": "5000"});
+    let plain = r#"{"name":"Ann Archer","accounts":[{"balance":{"amount":9000.00}},0]}"#;
+    for (old, new, standing) in [
+        ("}}", r#"},"type":"savings"}"#, Standing::NeedsTemplate),
+        ("}}", r#","side":"credit"}}"#, Standing::NeedsTemplate),
+        ("}}", r#"},"closed":true}"#, Standing::NeedsAuthor),
+        ("}}", r#"},"lien":null}"#, Standing::Open),
+        ("]", r#"],"tier":"gold""#, Standing::Open),
+    ] {
+        let judged = Office::judges(&template, &page(&plain.replace(old, new)));
+        assert_eq!(judged, (vec![standing], standing != Standing::NeedsTemplate), "{new}");
+    }
 }
 
 #[test]

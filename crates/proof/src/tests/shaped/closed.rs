@@ -68,7 +68,12 @@ fn a_change_gives_a_proof_that_hides_its_text_and_needs_an_amendment() {
                 vec![Amendment::sign(&loan.template, [change(place, name)], &author)],
             )
         };
-        assert!(amended(place, name).unwrap().is_valid());
+        // A hidden value beside the amount may say that it is a debt, so that takes a new template.
+        if to.contains("777777") {
+            refused(amended(place, name), Kind::Policy, "needs a new template");
+        } else {
+            assert!(amended(place, name).unwrap().is_valid());
+        }
         let (_, _, other_place, other_name) = CHANGES[(index + 1) % CHANGES.len()];
         assert_eq!(reason(amended(other_place, other_name)), "changed");
     }

@@ -222,11 +222,18 @@ fn a_table_that_is_declared_partial_says_so_and_counts_no_row_twice() {
 #[test]
 fn a_page_with_anything_new_is_changed_and_one_that_lacks_a_constant_is_refused() {
     let all = rows(&[1, 2, 3, 4, 5, 6]);
-    let mut in_row = all.clone();
-    in_row["rows"][5]["reversed"] = true.into();
-    for (page, place, name) in
-        [(and(all.clone(), "filter", "credits"), "", "filter:{value}"), (in_row, "/rows/0", "reversed:true")]
-    {
+    let in_row = |key: &str, value: Value| {
+        let mut page = all.clone();
+        page["rows"][5][key] = value;
+        page
+    };
+    for (page, place, name, is_covered) in [
+        (and(all.clone(), "filter", "credits"), "", "filter:{value}", false),
+        (in_row("reversed", true.into()), "/rows/0", "reversed:true", false),
+        (in_row("state", "BOOKED".into()), "/rows/0", "state:{value}", false),
+        (in_row("more", json!({"state": "BOOKED"})), "/rows/0", "more:{skip}", false),
+        (in_row("tags", json!([])), "/rows/0", "tags:[]", true),
+    ] {
         let loan = fetched(&numbered(), &[page]);
         refused(loan.lie(|_| {}), Kind::Disclosure, "doesn't know");
         let proof = loan.proof().unwrap();
@@ -236,10 +243,11 @@ fn a_page_with_anything_new_is_changed_and_one_that_lacks_a_constant_is_refused(
         let amendments = vec![Amendment::sign(&loan.template, [name], &key)];
         let policy = Policy { amendments, amend_keys: vec![key.public()], ..loan.policy() };
         let verdict = verify(&proof, &policy, loan.world.now_ms);
-        // A new key beside the rows may tell of missing ones.
-        match place {
-            "" => refused(verdict, Kind::Policy, "needs a new template"),
-            _ => assert!(report(verdict).whole),
+        // A new key beside the rows may tell of missing ones, and one in a row that its money never moved.
+        if is_covered {
+            assert!(report(verdict).whole);
+        } else {
+            refused(verdict, Kind::Policy, "needs a new template");
         }
     }
     let amount = NewName { place: "/requests/0/table/json/rows/0/amount".into(), name: "{skip}".into() };

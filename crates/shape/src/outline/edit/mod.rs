@@ -6,6 +6,7 @@
 mod align;
 mod alike;
 mod fold;
+mod labels;
 mod mask;
 mod name;
 mod reworded;

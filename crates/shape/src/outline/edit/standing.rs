@@ -29,6 +29,8 @@ impl Judged<'_> {
         !(self.spot.is_in_list
             || self.has_lookalike
             || self.has_second_figure()
+            || self.is_among_titles()
+            || self.may_move_label()
             || self.edit.change.markup().contains(MASK)
             || takes_all && (self.may_hide_row() || self.may_label_unread()))
     }
@@ -40,7 +42,7 @@ impl Judged<'_> {
         later.any(|it| matches!(it.form, Form::Rows { list: Some(_), .. }) || self.has_amount(it))
     }
 
-    fn has_amount(&self, node: &Node) -> bool {
+    pub(super) fn has_amount(&self, node: &Node) -> bool {
         let roles = node.token().into_iter().flat_map(|it| &it.parts).flat_map(Part::roles);
         roles.filter_map(Role::field).any(|it| matches!(self.shape.fields[it].kind, Kind::Amount { .. }))
     }
@@ -94,7 +96,7 @@ impl Judged<'_> {
 }
 
 /// The texts, start tags and lists that stand in no row, in order.
-fn outside_rows(root: &Sequence) -> Vec<&Node> {
+pub(super) fn outside_rows(root: &Sequence) -> Vec<&Node> {
     let mut rows_end = 0;
     let mut nodes = root.descendants();
     nodes.retain(|node| {

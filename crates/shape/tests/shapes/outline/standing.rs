@@ -80,6 +80,74 @@ fn a_neighbour_that_a_field_could_read_is_amendable_under_no_alignment() {
 }
 
 #[test]
+fn no_amendment_moves_the_titles_of_columns() {
+    let cells = |tag: &str, texts: &str| -> String {
+        texts.split(' ').map(|it| format!("<{tag}>{}</{tag}>", it.replace('_', " "))).collect()
+    };
+    for (layout, title, cell, lists) in [
+        ("<table><tr>TITLES</tr>{rows accounts}<tr>CELLS</tr>{end}</table>", "th", "td", one()),
+        (
+            "<table><tr>TITLES</tr></table><table>{rows accounts}<tr>CELLS</tr>{end}</table>",
+            "th",
+            "td",
+            one(),
+        ),
+        ("<div>TITLES{rows accounts}<p>CELLS</p>{end}</div>", "span", "b", one()),
+        ("<table><tr>TITLES</tr><tr>CELLS</tr></table>", "th", "td", json!({})),
+    ] {
+        let filled = |titles: &str, values: &str| {
+            let table =
+                layout.replace("TITLES", &cells(title, titles)).replace("CELLS", &cells(cell, values));
+            format!("<h1>Accounts</h1>{table}<footer>Bye</footer>")
+        };
+        let outline = filled("Name Balance Limit", "{text} {funds} {like_funds}");
+        let page = |titles: &str| {
+            filled(titles, "Roof $9,000.00 $7,100.00").replace("{rows accounts}", "").replace("{end}", "")
+        };
+        for titles in ["Name Limit Balance", "Name Credit_line Balance", "Name Line Funds"] {
+            let edited = Rig::new(&outline, lists.clone()).mended(&page(titles));
+            let amendable = Vec::from_iter(edited.shape.edits().map(|it| it.is_amendable));
+            assert!(!amendable.is_empty() && !amendable.contains(&true), "{layout} {titles}");
+        }
+        for (old, new) in [("Accounts", "Your accounts"), ("Bye", "Closed on 3 May")] {
+            let honest = page("Name Balance Limit").replace(old, new);
+            assert!(is_amendable(&outline, lists.clone(), &honest), "{honest}");
+        }
+    }
+}
+
+#[test]
+fn no_amendment_gives_the_label_of_an_amount_to_another_figure() {
+    let below = "<div><b>{funds}</b><small>Balance</small></div>";
+    let tile = |figure: &str, label: &str| format!("<div><b>{figure}</b><small>{label}</small></div>");
+    let two = tile("{funds}", "Balance") + &tile("{like funds}", "Limit");
+    for (outline, page) in [
+        (below, "<div><b>$9,000.00</b><small>Limit</small><i>$12.00</i><small>Balance</small></div>"),
+        (
+            "<div><small>Balance</small><b>{funds}</b></div>",
+            "<div><small>Balance</small><i>$12.00</i><small>Limit</small><b>$9,000.00</b></div>",
+        ),
+        (
+            "<div><b>{funds}</b><p><small>Balance</small></p></div>",
+            "<div><b>$9,000.00</b><p><small>Limit</small><i>$12.00</i><small>Balance</small></p></div>",
+        ),
+        (&two, &(tile("$9,000.00", "Limit") + &tile("$12.00", "Balance"))),
+        (
+            "<p>Balance: {funds}</p><p>Limit: {like funds}</p>",
+            "<p>Limit: $9,000.00</p><p>Balance: $12.00</p>",
+        ),
+    ] {
+        assert!(!is_amendable(outline, json!({}), page), "{page}");
+    }
+    for (outline, page) in [
+        (below, tile("$7,100.00", "Balance") + "<p>Your limit is $9,000.00</p>"),
+        (&two, tile("$7,100.00", "Your balance") + &tile("$9,000.00", "Credit line")),
+    ] {
+        assert!(is_amendable(outline, json!({}), &page), "{page}");
+    }
+}
+
+#[test]
 fn no_amendment_lets_a_renamed_total_count() {
     let rows = "{rows accounts}<tr><td>{text but Total}</td><td>{funds}</td></tr>{end}";
     let outline = format!("<table>{rows}<tr><td>Total</td><td>{{like funds}}</td></tr></table>");

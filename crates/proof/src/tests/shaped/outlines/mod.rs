@@ -134,8 +134,13 @@ impl Case {
         })
     }
 
-    /// Whether `change` gives a proof at any place that is valid once that is accepted, or else only `changed`.
+    /// Whether `change` gives a proof at any place, be it one that no amendment makes valid.
     fn is_proved_with(&self, change: &Change) -> bool {
+        self.change_gets(&["valid", "changed"], change)
+    }
+
+    /// Whether `change` gets one of these `verdicts` at any place, if the lender accepts whatever the proof states.
+    fn change_gets(&self, verdicts: &[&str], change: &Change) -> bool {
         let places = (0..60).flat_map(|place| [(place, false), (place, true)]);
         let names = places.map(|(place, in_taken_row)| {
             Edit { request: 0, place, change: change.clone(), in_taken_row }.name()
@@ -145,7 +150,7 @@ impl Case {
         // The first tries the verifier's own refusal, which the others would only repeat.
         let tried =
             names.iter().filter(|&name| *name == names[0] || shape.ignoring(&[name.clone()].into()).is_ok());
-        tried.map(std::slice::from_ref).any(|name| self.cheater_gets(&["valid", "changed"], name, name))
+        tried.map(std::slice::from_ref).any(|name| self.cheater_gets(verdicts, name, name))
     }
 
     /// Requires that `honest` is valid, that `misleading` has the `verdict`, and that no cheater does better unamended.
@@ -166,7 +171,6 @@ fn the_cheaters_harness_proves_what_is_true() {
     ));
     let table = format!("<table>{}</table>", rows(&[("Kids", "$40.00"), ("Main", "$6,000.50")]));
     assert!(case.fetch(framed("Ann Archer", &table)).is_valid_for_cheater(&[], &[]));
-    assert!(
-        case.fetch(framed("Ann Archer", &format!("{table}<hr>"))).is_proved_with(&Change::Add("<hr>".into()))
-    );
+    case.fetch(framed("Ann Archer", &format!("{table}<hr>")));
+    assert!(case.change_gets(&["valid"], &Change::Add("<hr>".into())));
 }
