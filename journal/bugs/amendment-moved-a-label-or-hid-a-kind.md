@@ -12,7 +12,7 @@
 
 **Fix.** No amendment covers an edit among the titles of a row with several values, or one that could give an amount's label to another figure (`outline/edit/labels.rs`). None covers a new value or flag in a row with fields or roles, or a hidden value in an object that has an amount of its own. The verifier applies this to signed amendments too.
 
-**Cost.** A renamed column, and a new key in a row other than `null` or `[]`, need a new template. Titles are known only as a run of like elements before the rows, so two paragraphs there count as titles. We didn't measure the share of changes that this takes.
+**Cost.** A renamed column, and a new key in a row other than `null` or `[]`, need a new template. Outside a `<table>`, titles are known only as a run of like elements before the rows, so two paragraphs there count as titles. We didn't measure the share of changes that this takes.
 
 **Rejected on paper.** Refusing only a title that the outline has elsewhere: the bank may rename a column as it moves it.
 

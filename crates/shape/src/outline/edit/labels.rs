@@ -12,7 +12,7 @@ use super::{Effect, may_have_figure, tokens};
 use crate::outline::tree::{Form, Node, Reads, Sequence};
 
 impl Judged<'_> {
-    /// Whether it stands among the titles over a row that has a field and another value.
+    /// Whether it stands in the table, or among the titles, of a row that has a field and another value.
     pub(super) fn is_among_titles(&self) -> bool {
         let nodes = self.root.descendants();
         let is_row = |node: &Node| match &node.form {
@@ -21,9 +21,11 @@ impl Judged<'_> {
             _ => false,
         };
         let start = self.spot.offset();
-        let mut rows = nodes.iter().filter(|it| it.span.start >= start && is_row(it));
-        rows.any(|row| {
-            titles(self.root, &nodes, row).iter().any(|it| it.start <= self.end && start <= it.end)
+        nodes.iter().filter(|it| is_row(it)).any(|row| {
+            let is_table = |node: &&&Node| node.token().is_some_and(|it| it.name == "table");
+            let table = nodes.iter().rev().filter(is_table).find(|it| contains(it, row));
+            table.is_some_and(|it| it.span.start < start && start < it.span.end)
+                || titles(self.root, &nodes, row).iter().any(|it| it.start <= self.end && start <= it.end)
         })
     }
 

@@ -92,6 +92,13 @@ fn no_amendment_moves_the_titles_of_columns() {
             "td",
             one(),
         ),
+        (
+            "<table><thead><tr>TITLES</tr></thead><tbody><tr><th>Deposits</th></tr>{rows accounts}<tr>CELLS</tr>{end}</tbody></table>",
+            "td",
+            "td",
+            one(),
+        ),
+        ("<table>{rows accounts}<tr>CELLS</tr>{end}<tr>TITLES</tr></table>", "th", "td", one()),
         ("<div>TITLES{rows accounts}<p>CELLS</p>{end}</div>", "span", "b", one()),
         ("<table><tr>TITLES</tr><tr>CELLS</tr></table>", "th", "td", json!({})),
     ] {
