@@ -308,6 +308,52 @@ async fn a_monitor_reports_a_rollback_that_only_an_audits_entries_show_in_a_log_
     audit(&stage).refused(1, "the log has shrunk");
 }
 
+/// Restores the log from `copy`, and starts the fleet.
+async fn restore_from(stage: &mut Stage, copy: &str) {
+    stop_fleet(stage);
+    REPLICAS.iter().for_each(|name| fs::remove_dir_all(&stage.cluster.node(name).data_dir).unwrap());
+    adopt_everywhere(&stage.cluster, &stage.cluster.path(copy), &[]);
+    stage.cluster.restart_all().unwrap();
+    stage.until_ready(NOTARY).await;
+}
+
+#[tokio::test]
+async fn an_audit_reports_once_a_history_that_was_lost_between_two_looks_with_replicas_or_without() {
+    let mut stage = Stage::new(1, &[]);
+    let log = |stage: &Stage, line: &str| {
+        stage.run(&Vec::from_iter(format!("log {line} --config client.toml").split(' ')))
+    };
+    let audit = |stage: &Stage, flags: &str| log(stage, &format!("audit --archive archive --state {flags}"));
+    let folders = ["live", "alone --archive-only"];
+    stage.proved().await;
+    log(&stage, "backup archive").ok();
+    folders.iter().for_each(|folder| _ = audit(&stage, folder).ok());
+    log(&stage, "audit --state unarchived").ok();
+
+    restore_from(&mut stage, "archive").await;
+    log(&stage, "backup early").ok();
+    stage.proved().await;
+    log(&stage, "backup archive").ok();
+    audit(&stage, "within --archive-only").ok();
+    restore_from(&mut stage, "early").await;
+    ["late", "ahead"].iter().for_each(|name| _ = log(&stage, &format!("audit --state {name}")).ok());
+    // An archive that lags shows no loss.
+    audit(&stage, "ahead --archive-only").refused(75, "a later checkpoint");
+    log(&stage, "backup archive").ok();
+
+    for folder in folders.into_iter().chain(["unarchived", "within --archive-only"]) {
+        let name = folder.split(' ').next().unwrap();
+        audit(&stage, folder).refused(1, "has noted a loss");
+        audit(&stage, &format!("{name} --archive-only")).refused(1, "This finding stands");
+        fs::remove_dir_all(stage.cluster.path(name).join("findings")).unwrap();
+        audit(&stage, folder).ok();
+    }
+    // These first looked after the loss.
+    for folder in ["late", "new", "new", "new-alone --archive-only", "new-alone --archive-only"] {
+        audit(&stage, folder).ok();
+    }
+}
+
 #[tokio::test]
 async fn it_reports_a_restore_into_fewer_seats_than_signed_what_that_has_lost() {
     let mut stage = Stage::new(1, &[]);

@@ -142,6 +142,23 @@ async fn a_lenders_proof_brings_its_entries_back_and_every_command_says_so() {
 }
 
 #[tokio::test]
+async fn an_archive_gives_the_attestations_after_a_lost_piece_whose_key_only_its_beginning_has() {
+    let mut stage = backed_up().await;
+    for name in ["before.proof", "within.proof", "after.proof"] {
+        prove(&stage, name).await;
+        log(&stage, "backup archive").ok();
+    }
+    let pieces = stage.cluster.path("archive/tails/founded");
+    fs::remove_file(pieces.join(&testbed::list_folder(&pieces).unwrap()[1])).unwrap();
+    restore(&mut stage, "backup-0").await;
+    let report = recover(&stage, "archive").json(1);
+    assert_eq!(counts(&report), [2, 2], "{report}");
+    log(&stage, "check before.proof").ok();
+    log(&stage, "check after.proof").ok();
+    log(&stage, "check within.proof").json(1);
+}
+
+#[tokio::test]
 async fn a_folder_brings_back_its_sessions_and_its_revocations() {
     let mut stage = backed_up().await;
     // Its attestations have a key digest too.

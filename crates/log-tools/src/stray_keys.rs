@@ -12,7 +12,8 @@ use crate::{
     vouched,
 };
 
-/// Gives the keys' registrations, and the revocations. A key that is in no stray object is looked for in the `live` log.
+/// Gives the keys' registrations, and the revocations. A key that is in no stray object is looked for in the archive's
+/// histories, as far back as they differ from the `live` log, and then in that.
 pub(crate) async fn gather(
     strays: &Strays,
     root: &RootKey,
@@ -32,7 +33,16 @@ pub(crate) async fn gather(
     }
     keys.retain(|key| key.verify(root).is_ok());
     keys.iter().for_each(|key| _ = wanted.remove(&key.id()));
-    // Keys are in use for a short time, so the search begins at the end.
+    // Keys are in use for a short time, so each search begins at the end.
+    for objects in Vec::from_iter(strays.histories().map(Vec::from_iter)) {
+        for (tree, object) in objects {
+            if wanted.is_empty() || live.root(tree.size).await? == Some(tree.root) {
+                break;
+            }
+            let found = strays.read(&object).await.signed.1.into_iter().filter_map(registered);
+            keys.extend(found.filter(|key| wanted.remove(&key.id())).map(|key| *key));
+        }
+    }
     let mut end = live.heads().await?.0.size.min(strays.end);
     while end > 0 && !wanted.is_empty() {
         let from = end.saturating_sub(MAX_READ);

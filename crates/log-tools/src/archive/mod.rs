@@ -31,7 +31,7 @@ use std::{
 
 use blindnotary_log::store::{files::damaged, leaves::Leaves};
 use blindnotary_log_client::{LogError, Signed, platform::blocking};
-use blindnotary_trust::{Digest, Entry, RootKey};
+use blindnotary_trust::{Digest, Entry, Epoch, Origin, RootKey};
 use parking_lot::Mutex;
 
 use self::{
@@ -189,6 +189,27 @@ impl Archive {
         all
     }
 
+    /// Whether the log had the origin `earlier` before `later`. Within an epoch, both must have been read here.
+    pub(crate) fn comes_before(&self, earlier: Origin, later: Origin) -> bool {
+        let place = |origin| self.furthest.lock().iter().position(|it| it.cosignatures.origin == origin);
+        earlier != later
+            && (earlier == Origin::Founded
+                || earlier.epoch() < later.epoch()
+                || place(earlier).zip(place(later)).is_some_and(|(earlier, later)| earlier < later))
+    }
+
+    /// The epoch of a history that has been read, unless that is epoch 0.
+    pub(crate) async fn epoch_of(&self, origin: Origin) -> Option<Epoch> {
+        let histories = self.histories.lock().await;
+        Some(histories.get(&layout::folder_of(origin))?.point.as_ref()?.record.as_ref()?.epoch.clone())
+    }
+
+    /// The hash of the first `size` entries under the checkpoint that [`latest`](Self::latest) last gave, if it has that many.
+    pub(crate) async fn latest_root_at(&self, size: u64) -> Result<Option<Digest>, ArchiveError> {
+        let prefix = self.newest.lock().clone();
+        self.root_at(&prefix, size).await
+    }
+
     /// Adds the checkpoint of each history's last seal to the [`checkpoints`](Self::checkpoints).
     pub(crate) async fn read_last_seals(&self) -> Result<(), ArchiveError> {
         let mut all = Vec::new();
@@ -282,6 +303,18 @@ impl Archive {
             listed.entry(folder.into()).or_default().extend(SegmentName::parse(name));
         }
         Ok(listed)
+    }
+
+    /// The checkpoint in the last sound seal in `folder`, of the segments from the one with the number `first` on.
+    async fn last_sealed(&self, folder: &str, first: u64) -> Result<Option<Signed>, ArchiveError> {
+        let names = self.store.list(&format!("{SEALS}/{folder}"), &SegmentName::lower_bound(first)).await?;
+        let names = BTreeSet::from_iter(names.iter().filter_map(|name| SegmentName::parse(name)));
+        for name in names.into_iter().rev() {
+            if let Some(seal) = self.seal(folder, &name).await? {
+                return Ok(Some(seal.warrant.signed));
+            }
+        }
+        Ok(None)
     }
 
     /// A segment's seal, unless it is missing or damaged.

@@ -52,10 +52,18 @@ impl Shelf {
             shelf.harm = shelf.harm.or(history.harm.clone());
             let beyond =
                 seals.get(&folder).into_iter().flatten().filter(|it| it.end() > history.prefix.size());
-            let sealed = shelf.longest_sealed(&folder, Vec::from_iter(beyond)).await?;
+            let mut sealed = shelf.longest_sealed(&folder, Vec::from_iter(beyond)).await?;
+            let mut harm = history.harm;
+            // No archiver stores anything that departs from a piece, so the pieces came last.
+            if let Some((prefix, _)) = &sealed
+                && shelf.departs(prefix, history.prefix.checkpoint()).await?
+            {
+                sealed = None;
+                harm.get_or_insert_with(|| "it has a sealed segment that the log has lost since".into());
+            }
             let own = history.point.as_ref().map(|point| (history.prefix.clone(), point.into()));
             let Some((prefix, warrant)) = sealed.or(own) else {
-                shelf.lost_history = shelf.lost_history.or(history.harm);
+                shelf.lost_history = shelf.lost_history.or(harm);
                 continue;
             };
             let mut pieces = history.pieces;
@@ -64,7 +72,7 @@ impl Shelf {
             let is_unfinished = warrant.signed.checkpoint.size > prefix.size()
                 || next.any(|name| name.before == prefix.base());
             let unfinished = "its last backup was cut off, or its newest piece is lost";
-            let shortfall = history.harm.or(is_unfinished.then(|| unfinished.into()));
+            let shortfall = harm.or(is_unfinished.then(|| unfinished.into()));
             shelf.histories.push(Shelved { prefix, warrant, pieces, folder, shortfall });
         }
         if shelf.histories.is_empty() && shelf.segments.is_empty() && shelf.harm.is_none() {
@@ -78,6 +86,15 @@ impl Shelf {
             });
         }
         Ok(shelf)
+    }
+
+    /// Whether `prefix` is shown not to begin with `tree`.
+    async fn departs(&self, prefix: &Prefix, tree: Checkpoint) -> Result<bool, ArchiveError> {
+        // Damage is met again when the history is unpacked.
+        match self.archive.anew(Arc::default()).root_at(prefix, tree.size).await {
+            Err(ArchiveError::Damaged(_)) => Ok(false),
+            root => Ok(root? != Some(tree.root)),
+        }
     }
 
     /// The segments up to the last of `sealed` whose seal is sound, and before which none is missing.

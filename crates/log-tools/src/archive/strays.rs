@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use blindnotary_log::store::leaves::Leaves;
 use blindnotary_log_client::Reader;
-use blindnotary_trust::{Entry, KeyCertificate};
+use blindnotary_trust::{Checkpoint, Entry, KeyCertificate};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     ArchiveError, Shelf,
     layout::{HEIGHT, Piece, PieceName, SEGMENT, SEGMENTS, SegmentName, TAILS, max_bytes, short},
     prefix::check_segment,
+    shelf::Shelved,
 };
 
 /// How many questions the live replica gets at once.
@@ -98,6 +99,17 @@ impl Strays {
         let lacked: Vec<_> = stream::iter(found).map(unless_shared).buffered(AT_ONCE).try_collect().await?;
         let left = lacked.into_iter().flatten().chain(others).map(Stray).collect();
         Ok(Self { shelf, sealed, left, end })
+    }
+
+    /// For each history, its tail and then its segments, the last first. Each comes with the log's tree at its end.
+    pub fn histories(&self) -> impl Iterator<Item = impl Iterator<Item = (Checkpoint, Stray)>> {
+        self.shelf.histories.iter().enumerate().map(|(place, Shelved { prefix, .. })| {
+            let segments = prefix.stored().iter().rev().filter_map(|name| {
+                let tree = Checkpoint { size: name.end(), root: prefix.root_at(name.end())? };
+                Some((tree, Stray(Kind::Segment(*name))))
+            });
+            [(prefix.checkpoint(), Stray(Kind::Tail(place)))].into_iter().chain(segments)
+        })
     }
 
     /// A store that fails for one object holds up no other.

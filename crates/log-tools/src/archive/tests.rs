@@ -358,3 +358,51 @@ async fn no_step_of_a_running_archiver_sends_much_and_a_crash_before_a_segment_i
         assert_eq!((held().await, pieces()), (first + 303, 2));
     }
 }
+
+/// The two logs are founded apart under one root, so they stand for a log before and after a rollback.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seal_without_a_piece_holds_the_log_and_never_displaces_pieces_that_differ() {
+    let (dir, root) = (tempfile::tempdir().unwrap(), Root::new(SecretKey::generate(), "test", 1).unwrap());
+    let (key, mut logs) = (root.key(), Vec::new());
+    for (name, filled) in [("before", SEGMENT), ("after", 0)] {
+        let addresses = start_under(&root, &dir.path().join(name), 1, filled).await.1;
+        logs.push([Source::from(Reader::new(&addresses[0], key))]);
+    }
+    let step = async |place: &Path, log: usize| {
+        Archiver::new(place.to_str().unwrap(), key).unwrap().step(&logs[log]).await
+    };
+    let [place, other] = ["archive", "other"].map(|name| dir.path().join(name));
+    // The second round shows that the log which has the seal's entries may go on.
+    for _ in 0..2 {
+        assert_eq!(step(&place, 0).await.unwrap().checkpoint.size, SEGMENT + 1);
+        fs::remove_dir_all(place.join(TAILS)).unwrap();
+        let refusal = step(&place, 1).await.unwrap_err();
+        assert!(matches!(refusal, ArchiveError::Behind { .. } | ArchiveError::OtherHistory), "{refusal}");
+    }
+    assert_eq!(Shelf::open(&place, key).await.unwrap().trees()[0].size, SEGMENT);
+
+    // Release 0.6.0 knows no seals, and stores the piece.
+    let tree = step(&other, 1).await.unwrap().checkpoint;
+    fs::rename(other.join(TAILS), place.join(TAILS)).unwrap();
+    let shelf = Shelf::open(&place, key).await.unwrap();
+    assert_eq!(shelf.trees(), [tree]);
+    assert!(shelf.has_strays() && shelf.histories[0].shortfall.is_some());
+}
+
+#[tokio::test]
+async fn junk_under_a_pieces_name_has_the_entries_stored_again_only_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let (root, _, sources) = start(dir.path(), 1).await;
+    let place = dir.path().join("archive");
+    let start = || Archiver::new(place.to_str().unwrap(), root.key()).unwrap();
+    start().step(&sources).await.unwrap();
+    let junk = PieceName { end: 9000, start: 8000, after: 0, random: 0 };
+    fs::write(place.join(junk.path("founded")), "junk").unwrap();
+    let archiver = start();
+    assert_ne!(archiver.step(&sources).await.unwrap().sent, 0);
+    assert_eq!(archiver.step(&sources).await.unwrap().sent, 0);
+
+    fs::remove_dir_all(place.join(TAILS)).unwrap();
+    archiver.check(Share::All).await.unwrap_err();
+    assert_ne!(archiver.step(&sources).await.unwrap().sent, 0);
+}

@@ -75,6 +75,8 @@ pub struct Archiver {
     defers: bool,
     /// The last segment that such a call has stored and read back.
     stored: Mutex<Option<SegmentName>>,
+    /// Damage that has outlasted a piece with all the entries, so that storing them again can't mend it.
+    lasting: Mutex<Option<String>>,
 }
 
 /// One step's work.
@@ -102,8 +104,8 @@ impl Archiver {
             ));
         }
         archive.store.create()?;
-        let (last, is_in_doubt, looked_at, stored) = Default::default();
-        Ok(Self { archive, last, is_in_doubt, looked_at, defers: false, stored })
+        let (last, is_in_doubt, looked_at, stored, lasting) = Default::default();
+        Ok(Self { archive, last, is_in_doubt, looked_at, defers: false, stored, lasting })
     }
 
     /// Keeps steps short, so that new entries never wait for a segment's megabytes. The caller must then call
@@ -158,6 +160,7 @@ impl Archiver {
             Some((_, history)) => history,
             None => self.open(&folder).await?,
         };
+        history.harm.take_if(|why| history.point.is_some() && self.lasting.lock().as_ref() == Some(&*why));
         let (saved, tree, held) =
             (point.saved.head.checkpoint, point.signed.checkpoint, history.prefix.size());
         let is_short = is_brisk && tree.size.saturating_sub(held) <= MAX_READ;
@@ -196,6 +199,8 @@ impl Archiver {
         if is_short && tree.size >> HEIGHT == held >> HEIGHT {
             in_time(replica, patience, fetch).await?;
         } else {
+            // It may fail after it has stored a seal.
+            self.is_in_doubt.store(true, Relaxed);
             fetch.await?;
         }
         self.is_in_doubt.store(true, Relaxed);
@@ -220,6 +225,15 @@ impl Archiver {
                 history.harm.unwrap_or_else(|| format!("{TAILS}/{folder} lacks what was stored in it")),
             ));
         };
+        if is_due && !is_sound {
+            if let Some(why) = &history.harm {
+                tracing::warn!(
+                    why,
+                    "the archive has every entry, and an object that can't be used; remove that"
+                );
+            }
+            self.lasting.lock().clone_from(&history.harm);
+        }
         *self.last.lock() = Some((folder, history));
         self.is_in_doubt.store(false, Relaxed);
         let (checkpoint, epoch) = (signed.checkpoint, signed.cosignatures.origin.epoch());
@@ -259,7 +273,10 @@ impl Archiver {
 
     async fn open(&self, folder: &str) -> Result<History, ArchiveError> {
         let (archive, label) = (&self.archive, layout::label(self.archive.root));
-        let history = archive.history(folder).await?;
+        let mut history = archive.history(folder).await?;
+        // A step that was cut off may have left a seal, and no piece.
+        let sealed = archive.last_sealed(folder, history.prefix.count()).await?;
+        history.furthest = history.furthest.into_iter().chain(sealed).max_by_key(|it| it.checkpoint.size);
         match archive.has_label(history.point.is_some() && history.harm.is_none()).await? {
             Some(true) => {}
             Some(false) => archive.store.put(LABEL, label).await?,

@@ -3,13 +3,16 @@
 use std::{collections::BTreeSet, path::Path};
 
 use blindnotary_log_client::{LogError, Signed};
-use blindnotary_trust::{Checkpoint, Entry, RootKey};
+use blindnotary_trust::{Checkpoint, Entry, Epoch, Origin, RootKey};
 
 use super::{
-    Audit, AuditError,
+    Audit, AuditError, check_no_finding,
+    evidence::{Evidence, Log},
+    findings::Kind,
     mirror::{Fetch, Mirror},
     reading::{Feed, catch_up},
     sources::Sources,
+    stance::{Answer, Stance},
 };
 use crate::{Archive, ArchiveError};
 
@@ -30,6 +33,50 @@ enum Voucher<'a> {
     },
 }
 
+/// An archive's latest history, which answers in place of the replicas that signed it.
+struct Alone<'a> {
+    archive: &'a Archive,
+    latest: Signed,
+    epoch: Option<Epoch>,
+}
+
+impl Fetch for Alone<'_> {
+    async fn entries(&self, from: u64, end: u64) -> Result<Vec<Entry>, AuditError> {
+        self.archive.entries(from, end).await.map_err(failed)
+    }
+}
+
+impl Log for Alone<'_> {
+    fn latest_signed(&self) -> Option<&Signed> {
+        Some(&self.latest)
+    }
+
+    fn each_signed(&self) -> Vec<&Signed> {
+        vec![&self.latest]
+    }
+
+    async fn vouched(&self) -> Result<&Signed, LogError> {
+        Ok(&self.latest)
+    }
+
+    /// An archive may lag, so it is silent on a later origin, and on a longer tree of its own.
+    async fn stance_on(&self, tree: Checkpoint, origin: Option<Origin>) -> Stance {
+        let Signed { checkpoint, cosignatures } = &self.latest;
+        let may_answer = origin.is_none_or(|origin| match origin == cosignatures.origin {
+            true => tree.size <= checkpoint.size,
+            false => self.archive.comes_before(origin, cosignatures.origin),
+        });
+        let root = self.archive.latest_root_at(tree.size).await.ok().filter(|_| may_answer);
+        let answer = |seat, root| Answer { address: "the archive".into(), seat, size: checkpoint.size, root };
+        let answers = cosignatures.iter().filter_map(|signer| Some(answer(signer.replica.seat(), root?)));
+        Stance { tree, answers: answers.collect() }
+    }
+
+    fn epoch(&self) -> Option<Epoch> {
+        self.epoch.clone()
+    }
+}
+
 /// Like [`audit_from`](super::audit_from), for the entries of `archive` alone. It asks no replica.
 pub async fn audit_archive(
     state: &Path,
@@ -38,23 +85,50 @@ pub async fn audit_archive(
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Audit, AuditError> {
     let mut mirror = Mirror::open(state, root).await?;
+    let evidence = Evidence::open(state)?;
+    check_no_finding(&evidence)?;
     let latest = read_checkpoints(archive).await?;
-    let tree = latest.ok_or_else(|| AuditError::State("the archive is empty".into()))?.checkpoint;
+    let latest = latest.ok_or_else(|| AuditError::State("the archive is empty".into()))?;
+    let (tree, origin) = (latest.checkpoint, latest.cosignatures.origin);
+    let mut archived = archive.checkpoints();
+    archived.retain(|signed| archive.comes_before(signed.cosignatures.origin, origin));
+    archived.push(latest.clone());
+    let log = Alone { archive, latest, epoch: archive.epoch_of(origin).await };
+    let is_in_order = evidence.hold(&log, &archived).await?.is_in_order;
+    if is_in_order {
+        evidence.follow(&mut mirror, &log.latest, &log).await?;
+    }
+    check_no_finding(&evidence)?;
     let resumed_at = mirror.size();
+    let behind = || {
+        let why = format!(
+            "the archive has {} entries, and earlier audits checked {resumed_at}, or saw a later checkpoint",
+            tree.size
+        );
+        AuditError::from(LogError::Unavailable(why))
+    };
     let feed = Archived {
         archive,
         size: tree.size,
         voucher: Voucher::Checkpoint { tree, has_all: resumed_at == 0 },
     };
-    catch_up(&mut mirror, &feed, &mut progress).await?;
-    if mirror.root_at(tree.size, &feed).await? != tree.root {
+    if !is_in_order {
+        return Err(behind());
+    }
+    let read = async {
+        catch_up(&mut mirror, &feed, &mut progress).await?;
         let why =
             format!("the archive has another history than earlier audits checked, in {}", state.display());
-        return Err(AuditError::Violation(why));
+        let is_same = mirror.root_at(tree.size, &feed).await? == tree.root;
+        is_same.then_some(()).ok_or(AuditError::Violation(why))
+    };
+    match read.await {
+        Err(AuditError::Violation(why)) => evidence.findings.report(Kind::Invalid, &why, [&log.latest])?,
+        outcome => outcome?,
     }
+    check_no_finding(&evidence)?;
     if resumed_at > tree.size {
-        let why = format!("the archive has {} entries, and earlier audits checked {resumed_at}", tree.size);
-        return Err(LogError::Unavailable(why).into());
+        return Err(behind());
     }
     mirror.save().await?;
     Ok(Audit { head: tree, cosigned: tree.size, resumed_at, kinds: mirror.kinds(), replicas: Vec::new() })

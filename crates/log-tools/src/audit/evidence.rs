@@ -6,10 +6,13 @@
 //! - A quorum has shown that a longer one, which is kept, begins with it.
 //! - The log has noted a loss and begun a new origin. If that lacks the checkpoint's entries, it is reported once.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use blindnotary_log_client::{LogError, Signed};
-use blindnotary_trust::Origin;
+use blindnotary_trust::{Checkpoint, Epoch, Origin};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -18,8 +21,7 @@ use super::{
     AuditError,
     findings::{Findings, Kind},
     latest,
-    mirror::{Mirror, Rewind},
-    sources::Sources,
+    mirror::{Fetch, Mirror, Rewind},
     stance::Stance,
 };
 
@@ -33,7 +35,7 @@ struct Kept {
     checkpoints: Vec<Signed>,
     /// The origins that a later one has replaced.
     left: Vec<Origin>,
-    /// Those of them whose loss has been reported.
+    /// Those whose loss has been reported, or came before the first look.
     lost: Vec<Origin>,
     /// The last origin at whose beginning a loss was reported.
     reported_at: Option<Origin>,
@@ -50,8 +52,18 @@ impl Kept {
         origin != live && origin.epoch() <= live.epoch() && self.is_fresh(live)
     }
 
-    fn knows(&self, origin: Origin) -> bool {
-        self.left.contains(&origin) || self.checkpoints.iter().any(|it| it.cosignatures.origin == origin)
+    fn known(&self) -> impl Iterator<Item = Origin> {
+        self.left.iter().copied().chain(self.checkpoints.iter().map(|it| it.cosignatures.origin))
+    }
+
+    /// Whether `origin` had ended before the first look. Nothing signed orders an epoch's later origins, so one of those
+    /// passes only if it was in the archive `at_first`.
+    fn predates(&self, origin: Origin, at_first: bool) -> bool {
+        let is_first_of_epoch = at_first || origin == Origin::Founded;
+        self.known().all(|known| {
+            origin.epoch() < known.epoch()
+                || origin.epoch() == known.epoch() && origin != known && is_first_of_epoch
+        }) && (at_first || self.known().next().is_some())
     }
 
     fn add(&mut self, signed: &Signed) {
@@ -75,6 +87,23 @@ fn note(origins: &mut Vec<Origin>, origin: Origin) {
     }
 }
 
+/// Whoever answers for the log: its replicas, or an archive in their place.
+pub(crate) trait Log: Fetch {
+    fn latest_signed(&self) -> Option<&Signed>;
+
+    /// The checkpoints that it shows, and must be held to from now on.
+    fn each_signed(&self) -> Vec<&Signed>;
+
+    /// The latest checkpoint, if a quorum vouches for it.
+    async fn vouched(&self) -> Result<&Signed, LogError>;
+
+    /// Whether it begins with `tree`, which was signed under `origin`, if that is known.
+    async fn stance_on(&self, tree: Checkpoint, origin: Option<Origin>) -> Stance;
+
+    /// Its epoch, unless that is epoch 0.
+    fn epoch(&self) -> Option<Epoch>;
+}
+
 /// What one look at the log has shown.
 pub(crate) struct Look {
     /// Whether some replica has each checkpoint that must still hold, and none departs from it.
@@ -86,6 +115,8 @@ pub(crate) struct Look {
 pub(crate) struct Evidence {
     path: PathBuf,
     kept: Mutex<Kept>,
+    /// Whether this run began with nothing, and has yet to see an archive.
+    is_new: AtomicBool,
     pub findings: Findings,
 }
 
@@ -105,7 +136,8 @@ impl Evidence {
             Some(bytes) => latest::decode(&path, VERSION, &bytes)?,
         };
         latest::check(&path, &kept.checkpoints)?;
-        Ok(Self { path, kept: kept.into(), findings: Findings::new(state.join("findings")) })
+        let is_new = kept.known().next().is_none().into();
+        Ok(Self { path, kept: kept.into(), is_new, findings: Findings::new(state.join("findings")) })
     }
 
     /// Changes what is kept, durably. A finding is written first, so a crash can repeat it and can't lose it.
@@ -128,22 +160,31 @@ impl Evidence {
 
     /// Adds the checkpoints of `sources`, and those of an archive, whose last is of its newest history. Asks the
     /// replicas about all that are kept, and reports each that they depart from.
-    pub async fn hold(&self, sources: &Sources<'_>, archived: &[Signed]) -> Result<Look, AuditError> {
+    pub async fn hold(&self, sources: &impl Log, archived: &[Signed]) -> Result<Look, AuditError> {
         let live = sources.latest_signed();
         let live_origin = live.map(|signed| signed.cosignatures.origin);
-        let mut asked = self.kept.lock().await.clone();
         let newest = archived.last().map(|signed| signed.cosignatures.origin);
         // An archive keeps each history for good. One that ended before the first look here is no news.
-        let is_news = |origin| asked.knows(origin) || [live_origin, newest].contains(&Some(origin));
-        let archived = archived.iter().filter(|signed| is_news(signed.cosignatures.origin));
-        let mut new = Vec::from_iter(archived.chain(sources.each_signed()));
+        let excuse = |kept: &mut Kept| {
+            let at_first = newest.is_some() && self.is_new.swap(false, Relaxed);
+            for origin in archived.iter().map(|signed| signed.cosignatures.origin) {
+                if ![live_origin, newest].contains(&Some(origin)) && kept.predates(origin, at_first) {
+                    note(&mut kept.lost, origin);
+                }
+            }
+            Ok(kept.clone())
+        };
+        let mut asked = self.update(excuse).await?;
+        let mut new = Vec::from_iter(archived.iter().chain(sources.each_signed()));
         new.retain(|it| {
             !asked.lost.contains(&it.cosignatures.origin) || Some(it.cosignatures.origin) == live_origin
         });
         new.iter().for_each(|signed| asked.add(signed));
 
         // Each is known before it is asked about, so its signers can't merely lag.
-        let stances = join_all(asked.checkpoints.iter().map(|signed| sources.stance(signed.checkpoint)));
+        let stances = join_all(
+            asked.checkpoints.iter().map(|it| sources.stance_on(it.checkpoint, Some(it.cosignatures.origin))),
+        );
         let (stances, vouched) = futures::join!(stances, sources.vouched());
         let judged = Vec::from_iter(asked.checkpoints.iter().zip(&stances));
         let is_in_order = self
@@ -223,12 +264,12 @@ impl Evidence {
         &self,
         mirror: &mut Mirror,
         live: &Signed,
-        sources: &Sources<'_>,
+        sources: &impl Log,
     ) -> Result<(), AuditError> {
         let origin = live.cosignatures.origin;
         for rewind in [Rewind::ToSaved, Rewind::ToStart] {
             let tree = mirror.checkpoint();
-            let stance = sources.stance(tree).await;
+            let stance = sources.stance_on(tree, None).await;
             if stance.is_held(live) || !self.kept.lock().await.is_fresh(origin) {
                 break;
             }
@@ -236,7 +277,7 @@ impl Evidence {
                 let why = "too few replicas answered to tell whether the log has what was audited";
                 return Err(LogError::Unavailable(why.into()).into());
             };
-            match mirror.origin_at(tree.size, sources.epochs().latest(), sources).await {
+            match mirror.origin_at(tree.size, sources.epoch(), sources).await {
                 Ok(own) if own == origin && rewind == Rewind::ToSaved => break,
                 Ok(_) | Err(AuditError::Violation(_) | AuditError::Incomplete(_)) => {}
                 Err(error) => return Err(error),

@@ -10,12 +10,13 @@ use blindnotary_log_client::{
     EpochMemory, LogError, Reader,
     protocol::{message::MAX_READ, status::Signed},
 };
-use blindnotary_trust::{Certificate, Checkpoint, Entry};
+use blindnotary_trust::{Certificate, Checkpoint, Entry, Epoch, Origin};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     AuditError,
+    evidence::Log,
     mirror::Fetch,
     reading::Feed,
     replicas::Replicas,
@@ -189,6 +190,28 @@ impl<'a> Sources<'a> {
             }
         }
         Ok(agreed.map_or(Vec::new(), |(_, entries)| entries))
+    }
+}
+
+impl Log for Sources<'_> {
+    fn latest_signed(&self) -> Option<&Signed> {
+        Sources::latest_signed(self)
+    }
+
+    fn each_signed(&self) -> Vec<&Signed> {
+        Sources::each_signed(self)
+    }
+
+    async fn vouched(&self) -> Result<&Signed, LogError> {
+        Sources::vouched(self).await
+    }
+
+    async fn stance_on(&self, tree: Checkpoint, _: Option<Origin>) -> Stance {
+        self.stance(tree).await
+    }
+
+    fn epoch(&self) -> Option<Epoch> {
+        self.epochs().latest()
     }
 }
 

@@ -50,7 +50,8 @@ impl Stance {
     /// Names every replica that says that its log begins with another tree of this size, if any does.
     pub fn contradiction(&self) -> Option<String> {
         let others = self.answers.iter().filter(|it| it.root.is_some_and(|root| root != self.tree.root));
-        let addresses = Vec::from_iter(others.map(|it| &*it.address));
+        let mut addresses = Vec::from_iter(others.map(|it| &*it.address));
+        addresses.dedup();
         let who = match addresses[..] {
             [] => return None,
             [only] => format!("{only} gives"),
