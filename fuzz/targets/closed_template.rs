@@ -3,6 +3,7 @@
 
 use blindnotary_fuzz::{SEPARATOR, agreement::Readers};
 use blindnotary_proof::Template;
+use blindnotary_shape::table::Fetch;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let parts: Vec<_> = input.splitn(2, |&byte| byte == SEPARATOR).collect();
@@ -11,7 +12,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert_eq!(Template::parse(&template.to_json()).unwrap().hash(), template.hash());
     drop(template.check_request_rules());
     if let Some((shape, table)) = template.shape().and_then(|shape| Some((shape, shape.table(0)?))) {
-        table.join(table.read(shape, body).into_iter().collect(), blindnotary_fuzz::NOW_MS, false);
+        let fetch = Fetch { time_ms: blindnotary_fuzz::NOW_MS, is_account_given: false, is_chosen: false };
+        table.join(table.read(shape, body).into_iter().collect(), fetch);
     }
     Readers::new(&template).iter().for_each(|readers| readers.compare(body));
 });

@@ -10,6 +10,7 @@ use blindnotary_http as http;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&name, body)) = choose(&CODINGS, input) else { return };
+    drop(coding::gzip_label(body));
     let inflate = |body: &[u8]| coding::inflate(body.into(), &[name.into()]);
     assert!(inflate(body).map_or(0, |text| text.len()) <= http::MAX_BODY);
     // Compressing is slow, so most inputs go without.

@@ -457,6 +457,7 @@ fn a_flood_does_not_overfill_a_link_that_favours_new_downloads_even_if_its_rate_
         let (goodput, longest) = (goodput(&history[30..]), longest_session(&history));
         let case = format!("{goodput} Mbit/s and {longest} s, stated: {is_stated}, seed {seed}");
         assert!(goodput > 85.0 && longest * (1.0 - SET_UP) < 25.0, "{case}");
+        assert!(history.iter().all(|second| second.shed == 0), "{case}");
     }
 }
 
@@ -562,6 +563,28 @@ fn a_tenant_that_gives_up_slow_downloads_keeps_no_other_out() {
 #[should_panic(expected = "an idle link refused")]
 fn known_issue_borrowers_who_give_up_slow_downloads_keep_their_own_tenant_out() {
     assert_eq!(refused_beside_quitters("b", 200), 0, "an idle link refused");
+}
+
+#[test]
+#[should_panic(expected = "an idle link has room")]
+fn known_issue_a_crowd_behind_one_narrow_link_of_its_own_keeps_other_addresses_out() {
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(125_000_000), ..ROOMY });
+    let mut office = BTreeMap::new();
+    for quarter in 1..=120 {
+        ledger.advance(Duration::from_millis(250 * quarter), Runnable::default());
+        office.extend(ledger.admit(owner("a", 1), cost(2048), USUAL).ok().map(|slot| (slot, 0)));
+        // They share 20 Mbit/s.
+        let share = 625_000 / office.len() as u64;
+        office.retain(|&slot, bytes| {
+            *bytes += share;
+            let (delivered, transferring) =
+                (*bytes / ACK_STEP * ACK_STEP, *bytes < cost(2048).traffic as u64);
+            ledger.progress(slot, Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring });
+            transferring
+        });
+    }
+    assert!(ledger.admit(owner("a", 1), cost(2048), USUAL).is_err(), "the office's link is full");
+    assert!(ledger.admit(owner("a", 2), cost(2048), USUAL).is_ok(), "an idle link has room");
 }
 
 fn refuses_among_a_dozen_slow_borrowers(is_stated: bool, seed: u64) -> bool {
