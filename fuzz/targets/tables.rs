@@ -9,6 +9,7 @@ use blindnotary_fuzz::{
     cases::{self, Case},
     choose,
 };
+use blindnotary_shape::table::Fetch;
 use serde_json::Value;
 
 static CASES: LazyLock<Vec<Case>> = LazyLock::new(cases::tables);
@@ -34,10 +35,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut pages = Vec::new();
     for body in bodies.split(|&byte| byte == SEPARATOR).take(template.pages_of(0).count()) {
         let Ok(page) = table.read(shape, body) else { return };
-        if !page.new_names.is_empty() {
-            let Ok(changed) = shape.ignoring(&page.new_names) else { return };
+        if !page.changes.is_empty() {
+            let Ok(changed) = shape.ignoring(&page.changes.keys().cloned().collect()) else { return };
             let again = changed.table(0).unwrap().read(&changed, body).expect("its changes are allowed");
-            assert!(again.new_names.is_empty() && again.rows == page.rows, "{page:?}\n{again:?}");
+            assert!(again.changes.is_empty() && again.rows == page.rows, "{page:?}\n{again:?}");
         } else if template.requests()[0].page_type() == Some("text/csv") {
             assert_eq!(page.rows.len(), dated_lines(body));
         } else if let Some(amounts) = amounts(body) {
@@ -49,12 +50,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         pages.push(page);
     }
 
-    let joined = table.join(pages.clone(), NOW_MS, false);
-    let is_whole = joined.gap.is_none();
-    assert!(!is_whole || joined.rows.iter().eq(pages.iter().flat_map(|page| &page.rows)));
+    let fetch = Fetch { time_ms: NOW_MS, is_account_given: false, is_chosen: false };
+    let joined = table.join(pages.clone(), fetch);
+    let is_whole = joined.gaps.is_empty();
+    let payments = pages.iter().flat_map(|page| &page.rows).filter(|row| !joined.uncounted.contains(row));
+    assert!(!is_whole || joined.rows.iter().eq(payments));
     pages.iter_mut().for_each(|page| page.rows.reverse());
-    assert_eq!(table.join(pages.clone(), NOW_MS, false).gap, joined.gap);
+    assert_eq!(table.join(pages.clone(), fetch).gaps.is_empty(), is_whole);
     if is_whole && pages[0].count.is_some() && pages[0].rows.pop().is_some() {
-        assert!(table.join(pages, NOW_MS, false).gap.is_some());
+        assert!(!table.join(pages, fetch).gaps.is_empty());
     }
 });

@@ -7,6 +7,7 @@ use blindnotary_fuzz::{
     compress,
 };
 use blindnotary_proof::fuzzing;
+use blindnotary_shape::table::Fetch;
 
 use crate::{Result, seed};
 
@@ -71,7 +72,8 @@ pub fn write() -> Result {
         let shape = template.shape().ok_or("no shape")?;
         let table = shape.table(0).ok_or("no table")?;
         let pages = bodies.iter().map(|body| table.read(shape, body.as_bytes()));
-        assert_eq!(table.join(pages.collect::<std::result::Result<_, _>>()?, NOW_MS, false).gap, None);
+        let fetch = Fetch { time_ms: NOW_MS, is_account_given: false, is_chosen: false };
+        assert_eq!(table.join(pages.collect::<std::result::Result<_, _>>()?, fetch).gaps, []);
         let bodies = Vec::from_iter(bodies.iter().map(|body| body.as_bytes()));
         seed("tables", [vec![number], bodies.join(&SEPARATOR)].concat())?;
     }
