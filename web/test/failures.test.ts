@@ -62,7 +62,7 @@ for (const brand of BRANDS) {
       await proved(flow);
       await see(flow, "Check these codes");
       assert.deepEqual([await textsOf(flow, ".values dd"), await textsOf(flow, "main img")], [[code, note], []]);
-      assert.deepEqual(await textsOf(flow, ".codes dd"), [code]);
+      assert.deepEqual(await textsOf(flow, ".codes dd"), [`name = ${code}`]);
       const bottom = await flow.$eval("input", (box) => Math.ceil(box.getBoundingClientRect().bottom + scrollY));
       await flow.setViewport({ width: 800, height: bottom + 20 });
       await (await control(flow, "Share")).evaluate((button) => (scrollTo(0, 0), button.click()));

@@ -29,7 +29,7 @@ impl View {
     pub(super) fn sent_ms(&self) -> u64 {
         let admitted_ms = self.session().time_ms();
         self.times.as_ref().map_or(admitted_ms, |times| {
-            (*times.start()).min(admitted_ms.saturating_add(LONGEST_PREPARED_MS))
+            (*times.start()).clamp(admitted_ms, admitted_ms.saturating_add(LONGEST_PREPARED_MS))
         })
     }
 }
