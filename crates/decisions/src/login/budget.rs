@@ -4,12 +4,12 @@
 //! price of failing the session if the guess is wrong. It can make that look like anybody's fault. So every
 //! session that gets that far and doesn't end well is counted, whatever the cause seemed to be.
 
-use std::sync::Arc;
+use std::{mem::take, sync::Arc};
 
 use blindnotary_session::borrower;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::secrets::Secrets;
+use super::{secrets::Secrets, stored::StoredCount};
 use crate::{login::passed::Passed, watched::Watched};
 
 /// The count of the sessions that one login has lost, at all the servers that it reaches. Clones share it.
@@ -27,6 +27,9 @@ type Observer = Box<dyn Fn(u32) + Send + Sync>;
 #[derive(Default)]
 struct Count {
     spent: u32,
+    /// What other processes had counted when `stored` was last read. The observer doesn't hear of it.
+    elsewhere: u32,
+    stored: Option<Arc<StoredCount>>,
     /// Sessions under way. Each might fail, so with `spent` they never pass the limit. Nor do several together
     /// reach it, or one crash could leave nothing to try again with.
     running: u32,
@@ -39,6 +42,10 @@ struct Count {
 }
 
 impl Count {
+    fn lost(&self) -> u32 {
+        (self.spent + self.elsewhere).min(Budget::LIMIT)
+    }
+
     fn spend(&mut self, sessions: u32) {
         self.spent = (self.spent + sessions).min(Budget::LIMIT);
     }
@@ -64,7 +71,7 @@ impl Budget {
 
     /// How many have failed. A session that was cancelled counts too.
     pub fn spent(&self) -> u32 {
-        self.count().spent
+        self.count().lost()
     }
 
     /// How many more may fail, for a request with these secrets.
@@ -74,11 +81,14 @@ impl Budget {
 
     /// Waits until one more session may run. There is none once the budget is spent.
     pub(crate) async fn permit(&self, secrets: Secrets) -> Option<Permit> {
+        if self.has_own_loss() {
+            self.catch_up();
+        }
         let is_granted = self.0.until(|count| {
-            if count.spent >= secrets.limit() {
+            if count.lost() >= secrets.limit() {
                 return Some(false);
             }
-            if count.running > 0 && count.spent + count.running + 1 >= secrets.limit() {
+            if count.running > 0 && count.lost() + count.running + 1 >= secrets.limit() {
                 return None;
             }
             count.running += 1;
@@ -91,11 +101,14 @@ impl Budget {
 
     /// Moves to this budget all that `other` has spent, once none of its sessions is under way.
     pub(crate) async fn take_over(&self, other: &Self) {
-        let lost =
-            other.0.until(|count| (count.running == 0).then(|| std::mem::take(&mut count.spent))).await;
+        let empty =
+            |count: &mut Count| (take(&mut count.spent), take(&mut count.elsewhere), count.stored.clone());
+        let (own, elsewhere, stored) =
+            other.0.until(|count| (count.running == 0).then(|| empty(count))).await;
         // In this order, a program that ends between its two observers counts the sessions twice, and never not at all.
-        self.change(|count| count.spend(lost));
+        self.change(|count| count.spend(own + elsewhere));
         other.change(|_| {});
+        stored.into_iter().for_each(|stored| stored.replace(elsewhere, 0));
     }
 
     fn lose(&self, sessions: u32, change: impl FnOnce(&mut Count)) {
@@ -117,7 +130,7 @@ impl Budget {
     pub(crate) fn join(&self, heir: &Self) {
         let mut count = self.count();
         count.heir = Some(heir.clone());
-        let spent = count.spent;
+        let spent = count.lost();
         drop(count);
         heir.lose(spent, |_| {});
     }
@@ -132,6 +145,26 @@ impl Budget {
         drop(count);
         observer.into_iter().for_each(|observer| observer(at_worst));
         self.0.wake();
+    }
+
+    /// One that shares the `stored` count with other processes, as of each [`catch_up`](Self::catch_up).
+    pub(super) fn sharing(stored: StoredCount) -> Self {
+        let (budget, stored) = (Self::default(), Arc::new(stored));
+        budget.count().stored = Some(stored.clone());
+        budget.on_change(move |lost| stored.set_own(lost))
+    }
+
+    /// Reads again what other processes count. That falls when a session of theirs ends well.
+    pub(super) fn catch_up(&self) {
+        let Some(stored) = self.count().stored.clone() else { return };
+        let elsewhere = stored.others().min(Self::LIMIT);
+        self.count().elsewhere = elsewhere;
+        self.0.wake();
+    }
+
+    /// Whether a session was lost in this process.
+    pub(super) fn has_own_loss(&self) -> bool {
+        self.count().spent > 0
     }
 
     /// Whether it has clones.
@@ -251,6 +284,10 @@ pub(crate) mod tests {
         let mut permit = budget.permit(Secrets::Random).now_or_never().unwrap().unwrap();
         permit.reach(stage);
         permit
+    }
+
+    pub fn move_to(permit: &mut Permit, stage: Stage) {
+        permit.reach(stage);
     }
 
     #[test]

@@ -1,16 +1,10 @@
 //! The counts of lost sessions that a client keeps for callers who keep none.
 
-use std::{
-    collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-};
+use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
 
-use super::{budget::Budget, secrets::Key};
+use super::{budget::Budget, secrets::Key, stored::StoredCount};
 
 /// Keeps counts beyond the program's end, for a day after each was last written. It does its best, and never fails.
 pub trait CountStore: Send + Sync {
@@ -23,8 +17,7 @@ pub trait CountStore: Send + Sync {
 /// The budgets of the calls that bring none of their own. Clones share them.
 #[derive(Clone, Default)]
 pub struct Budgets {
-    /// Each with the count that it took from the store.
-    by_key: Arc<Mutex<HashMap<Key, (Budget, u32)>>>,
+    by_key: Arc<Mutex<HashMap<Key, Budget>>>,
     only: Option<Budget>,
     store: Option<Arc<dyn CountStore>>,
 }
@@ -45,34 +38,29 @@ impl Budgets {
     pub fn of(&self, key: Option<Key>) -> Budget {
         let (None, Some(key)) = (&self.only, key) else { return self.only.clone().unwrap_or_default() };
         let mut budgets = self.by_key.lock();
-        budgets.retain(|_, (budget, inherited)| budget.is_shared() || budget.spent() > *inherited);
-        let entry = match self.store.clone().zip(key.stored_name()) {
-            Some((store, name)) => budgets.entry(key).or_insert_with(|| stored(store, name)),
+        budgets.retain(|_, budget| budget.is_shared() || budget.has_own_loss());
+        let budget = match self.store.clone().zip(key.stored_name()) {
+            Some((store, name)) => {
+                budgets.entry(key).or_insert_with(|| Budget::sharing(StoredCount::new(store, name)))
+            }
             None => budgets.entry(key).or_default(),
         };
-        entry.0.clone()
+        budget.catch_up();
+        budget.clone()
     }
-}
-
-/// A budget that carries on from the `store`. It writes only its changes, since other processes may count there too.
-fn stored(store: Arc<dyn CountStore>, name: String) -> (Budget, u32) {
-    let inherited = store.read(&name).min(Budget::LIMIT);
-    let last = AtomicU32::new(inherited);
-    let budget = Budget::resume(inherited).on_change(move |lost| {
-        let before = last.swap(lost, Relaxed);
-        if lost != before {
-            store.write(&name, store.read(&name).saturating_add(lost).saturating_sub(before));
-        }
-    });
-    (budget, inherited)
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
     use crate::login::{
-        budget::{Stage, tests::run_to},
-        secrets::{Hidden, key_of},
+        budget::{
+            Stage,
+            tests::{move_to, run_to},
+        },
+        secrets::{Hidden, Secrets, key_of},
     };
 
     const TOKEN: &str = "sid=Hq7Wd2Ls9Xb4Nc6Vm1Kp8TzRf3Gy5";
@@ -98,6 +86,46 @@ mod tests {
         drop(run_to(&budgets.of(key("pin=5678")), Stage::Cleared));
         assert_eq!(budgets.of(key("pin=1234")).spent(), 1);
         assert_eq!(budgets.by_key.lock().len(), 1);
+    }
+
+    fn workers() -> [Budgets; 2] {
+        let store = Arc::<Mutex<HashMap<String, u32>>>::default();
+        [(); 2].map(|()| Budgets::default().storing(store.clone()))
+    }
+
+    #[test]
+    fn workers_that_take_turns_share_one_limit_at_each_call_and_each_retry() {
+        let is_refused = |budget: &Budget| budget.permit(Secrets::Random).now_or_never().unwrap().is_none();
+        let by_call = workers();
+        for turn in 0..3 {
+            let budget = by_call[turn % 2].of(key(TOKEN));
+            assert_eq!(budget.spent() as usize, turn);
+            drop(run_to(&budget, Stage::Sent));
+        }
+        assert!(by_call.iter().all(|worker| is_refused(&worker.of(key(TOKEN)))));
+
+        let calls = workers().map(|worker| worker.of(key(TOKEN)));
+        (0..3).for_each(|turn| drop(run_to(&calls[turn % 2], Stage::Sent)));
+        assert!(calls.iter().all(is_refused));
+    }
+
+    #[test]
+    fn another_workers_session_counts_only_until_it_ends_well() {
+        let [worker, other] = workers();
+        drop(run_to(&worker.of(key(TOKEN)), Stage::Sent));
+        let mut running = run_to(&other.of(key(TOKEN)), Stage::Sent);
+        assert_eq!((worker.of(key(TOKEN)).spent(), other.of(key(TOKEN)).spent()), (2, 1));
+        move_to(&mut running, Stage::Cleared);
+        assert_eq!((worker.of(key(TOKEN)).spent(), other.of(key(TOKEN)).spent()), (1, 1));
+    }
+
+    #[test]
+    fn a_count_that_a_login_takes_over_leaves_the_store() {
+        let [worker, other] = workers();
+        let unpaid = Some(Key::of_reference("loan 7"));
+        [&worker, &other].iter().for_each(|it| drop(run_to(&it.of(unpaid), Stage::Exposed)));
+        worker.of(key(TOKEN)).take_over(&worker.of(unpaid)).now_or_never().unwrap();
+        assert_eq!((other.of(key(TOKEN)).spent(), worker.of(unpaid).spent()), (2, 0));
     }
 
     #[test]

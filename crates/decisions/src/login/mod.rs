@@ -8,3 +8,4 @@ pub mod passed;
 pub mod retry;
 pub mod secrets;
 pub mod signal;
+mod stored;
