@@ -1,9 +1,14 @@
 //! No receipt, no share; no passed check, no signature.
 
+use std::pin::pin;
+use std::time::Duration;
+
+use blindnotary_log_client::ID_LIFETIME;
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{SessionId, Ticket};
 use blindnotary_wire::{Abort, Fault, HEADER_LEN, Link, Lookup, Message, Phase, Reason};
 use futures::{StreamExt, stream::FuturesUnordered};
+use testbed::clock;
 
 use crate::borrower::{self, Borrower, dial};
 use crate::rig::{NOTARY, Stage, until};
@@ -65,8 +70,7 @@ async fn the_share_is_not_sent_while_the_log_is_unreachable() {
     majority.iter().for_each(|replica| stage.cluster.pause(replica).unwrap());
 
     let before = borrower.link.traffic();
-    let release =
-        tokio::time::timeout(std::time::Duration::from_secs(15), borrower.commit_honestly(&mut fetched));
+    let release = tokio::time::timeout(Duration::from_secs(15), borrower.commit_honestly(&mut fetched));
     assert!(release.await.is_err());
     let after = borrower.link.traffic();
     assert_eq!((borrower.link.fault(), after.lacks_log), (None, true));
@@ -84,6 +88,73 @@ async fn the_share_is_not_sent_while_the_log_is_unreachable() {
     majority.iter().for_each(|replica| stage.cluster.resume(replica).unwrap());
     stage.proved().await;
     assert!(!stage.kinds(borrower.id).contains(&"attestation".to_owned()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notary_keeps_its_share_and_gives_up_if_the_log_stays_away_until_the_id_expires() {
+    if !clock::simulate() {
+        return eprintln!("skipped: this needs the simulated clock");
+    }
+    let stage = Stage::new(1, &[]);
+    let mut borrower = Borrower::admit(&stage).await;
+    let mut fetched = borrower.fetch(&stage).await;
+    let majority = ["replica-0", "replica-1"];
+    stage.cluster.pause_together(&majority).unwrap();
+
+    let (id, link, before) = (borrower.id, borrower.link.clone(), borrower.link.traffic());
+    let mut release = pin!(borrower.commit_honestly(&mut fetched));
+    let expiry = Duration::from_millis(id.time_ms()) + ID_LIFETIME;
+    let margin = Duration::from_secs(4);
+    let nearly = async {
+        clock::sleep(margin).await;
+        clock::leap(expiry - margin - clock::now());
+        clock::sleep(margin / 2).await;
+    };
+    tokio::select! {
+        _ = &mut release => panic!("it ended early: {:?}", link.fault()),
+        () = nearly => {}
+    }
+    tokio::select! {
+        released = release => assert!(released.is_none()),
+        () = clock::sleep(margin) => panic!("it is held after its id has expired"),
+    }
+    let after = link.traffic();
+    assert_eq!(link.fault(), Some(Fault::Aborted(Abort::LogUnavailable(Phase::Commit))));
+    // No frame reached the session, and the bytes were heartbeats and the abort.
+    assert_eq!(after.round_trips, before.round_trips);
+    assert!((3 * HEADER_LEN as u64..512).contains(&(after.received - before.received)));
+
+    majority.iter().for_each(|replica| stage.cluster.resume(replica).unwrap());
+    stage.until_ready(NOTARY).await;
+    stage.proved().await;
+    assert!(!stage.kinds(id).contains(&"attestation".to_owned()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_session_that_waits_for_the_log_keeps_its_room_when_the_log_and_newcomers_return() {
+    let mut stage = Stage::new(1, &["max_sessions = 1"]);
+    let network = stage.insert_network();
+    // So an append takes longer than the news that the log is back.
+    let replicas = ["replica-0", "replica-1", "replica-2"];
+    replicas.iter().for_each(|replica| network.move_away(replica, Duration::from_millis(150)).unwrap());
+    let mut borrower = Borrower::admit(&stage).await;
+    let fetched = borrower.fetch(&stage).await;
+    stage.cluster.pause_together(&replicas).unwrap();
+    let mut asked = 0;
+    let newcomers = async {
+        clock::sleep(Duration::from_secs(12)).await;
+        replicas.iter().for_each(|replica| stage.cluster.resume(replica).unwrap());
+        loop {
+            _ = Borrower::ask(dial(&stage).await, &stage.config.ticket).await;
+            asked += 1;
+        }
+    };
+    let attestation = tokio::select! {
+        attestation = borrower.finish(fetched) => attestation,
+        never = newcomers => never,
+    };
+    assert_eq!((attestation.verify(&stage.trust).unwrap().session, asked > 0), (borrower.id, true));
+    tokio::task::block_in_place(|| drop(network));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

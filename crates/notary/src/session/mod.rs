@@ -30,7 +30,7 @@ use crate::room::{Booking, Room};
 use crate::tenant_metrics::TenantCounters;
 use crate::transport::{Line, Link, farewell};
 
-/// How long an append may take before the borrower is told that the log is away, and the session may be evicted.
+/// How long an append may take before the borrower is told that the log is away.
 const LATE_APPEND: Duration = Duration::from_secs(9);
 
 /// For how long the heartbeats of a prepared session warn that it will end. Its borrower then begins no key exchange,
@@ -240,10 +240,9 @@ impl Session {
     }
 
     /// No server waits any more, and the page may be one that can't be fetched again. So the session outlasts an outage
-    /// of the log, unless its room is needed.
+    /// of the log, and is never idle meanwhile: newcomers are admitted only once the log is back, when it is about to end.
     async fn ask_log<T>(&mut self, append: impl Future<Output = Result<T, LogError>>) -> Result<T, End> {
         let appended = self.supervise(append).await?;
-        self.services.room.lock().set_idle(self.admitted.booking.slot, false);
         appended.map_err(|error| self.log_failed(&error).into())
     }
 
@@ -297,9 +296,7 @@ impl Session {
             }
             match self.phase {
                 // The log's client keeps this deadline, and says why it was missed.
-                Phase::Commit | Phase::Attest => {
-                    self.services.room.lock().set_idle(self.admitted.booking.slot, is_late);
-                }
+                Phase::Commit | Phase::Attest => {}
                 phase @ Phase::Prepared if Instant::now() >= self.deadline => {
                     give_notice(Abort::Deadline(phase))
                 }

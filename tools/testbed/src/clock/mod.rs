@@ -1,12 +1,12 @@
 //! A simulated clock for real processes. It moves only while every thread of a test, and of all that it has started,
 //! is asleep. So computing, syncing a disk and waiting for a core take no time, and a timer fires only where it would
-//! on a very fast machine. It never runs ahead of real time.
+//! on a very fast machine. It runs ahead of real time only by a [`leap`].
 //!
 //! It needs Linux with glibc, and a process for each test, as cargo-nextest gives. Elsewhere this clock is the real one.
 
 use std::os::fd::AsRawFd;
 use std::process::{self, Command};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{LazyLock, Mutex, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{env, fs::File, thread};
 
@@ -32,21 +32,29 @@ pub fn simulate() -> bool {
 fn start() -> File {
     let file = tempfile::tempfile().unwrap();
     let dial = file.try_clone().unwrap();
-    let set = move |time: Duration| dial.set_len(time.as_millis() as u64).unwrap();
-    let mut time = now();
-    set(time);
+    advance(&dial, now());
     let tick = move || {
         loop {
             thread::sleep(TICK);
             // A look may miss work that passes between threads just then. It never misses one that waits for a core.
             if !procfs::is_busy(&process::id().to_string(), TICKER) {
-                time += TICK;
-                set(time);
+                advance(&dial, TICK);
             }
         }
     };
     thread::Builder::new().name(TICKER.into()).spawn(tick).unwrap();
     file
+}
+
+fn advance(file: &File, by: Duration) {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock().unwrap();
+    file.set_len(file.metadata().unwrap().len() + by.as_millis() as u64).unwrap();
+}
+
+/// Moves the simulated clock ahead at once. A program finds its timers due when it next wakes.
+pub fn leap(by: Duration) {
+    advance(FILE.get().expect("the clock is simulated"), by);
 }
 
 /// Puts a command, and all that it starts, on this clock.
