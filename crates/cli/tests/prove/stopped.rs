@@ -113,17 +113,15 @@ async fn a_signal_that_a_launcher_passes_on_and_a_closed_terminal_lose_nothing()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_second_interrupt_waits_for_nothing() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let mut run = stage.start_post("/api/accounts?delay_ms=50000", &[]);
     until("the request", async || !stage.bank.exchanges().is_empty()).await;
     interrupt(&run);
     let mut notes = BufReader::new(run.stderr.take().unwrap()).lines();
     assert!(notes.any(|note| note.unwrap().contains("Interrupt once more")));
-    until("the run's end", async || {
-        interrupt(&run);
-        run.try_wait().unwrap().is_some()
-    })
-    .await;
+    // One within a second of the first is taken for its echo.
+    testbed::clock::sleep(std::time::Duration::from_millis(1100)).await;
+    interrupt(&run);
     let report = report_of(run);
     assert_eq!((&report["error"]["kind"], stage.captures().len()), (&json!("interrupted"), 0));
 }

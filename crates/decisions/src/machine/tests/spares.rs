@@ -101,8 +101,11 @@ fn a_frozen_notary_gets_its_spare_as_soon_after_many_pauses_as_after_none() {
     let world = scene.fault(0, RequestSent, Freeze(NEVER)).play();
     let first = world.sessions()[0];
     let spare = world.sessions().into_iter().rfind(|it| it.sent.is_some()).unwrap();
-    assert!(first.struck.unwrap() > ms(25_000) && spare.admitted < first.struck.unwrap() + ms(2100));
-    assert!(first.closed.unwrap() < first.struck.unwrap() + ms(9500));
+    let struck = first.struck.unwrap();
+    assert!(struck > ms(25_000) && struck < spare.admitted && spare.admitted < struck + ms(2100));
+    assert!(first.closed.unwrap() < struck + ms(9500));
+    // Keeping the frozen one meanwhile doesn't slow the spare, whose set-up takes 30.7 s on this link.
+    assert!(spare.sent.unwrap() <= struck + ms(31_060) && world.now <= struck + ms(33_070));
     assert_eq!((world.outcome.is_ok(), world.setbacks), (true, vec!["notary_silent"]));
 }
 
