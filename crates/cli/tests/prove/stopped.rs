@@ -27,6 +27,16 @@ impl Stage {
         self.start_proving(&[&post, flags].concat())
     }
 
+    /// A run that has taken its first interrupt while the bank delays its answer.
+    async fn interrupted_post(&self, delay_ms: u32) -> Child {
+        let mut run = self.start_post(&format!("/api/accounts?delay_ms={delay_ms}"), &[]);
+        until("the request", async || !self.bank.exchanges().is_empty()).await;
+        interrupt(&run);
+        let mut notes = BufReader::new(run.stderr.as_mut().unwrap()).lines();
+        assert!(notes.any(|note| note.unwrap().contains("Interrupt once more")));
+        run
+    }
+
     /// Kills a run once the log has its attestation, which never reaches it. Returns the capture that it left.
     async fn kill_before_the_attestation(&self, start: impl FnOnce(&[&str]) -> Child) -> String {
         let folder = self.cluster.path("blindnotary");
@@ -101,11 +111,7 @@ async fn an_interrupt_ends_the_wait_for_a_silent_bank_and_keeps_the_page() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_signal_that_a_launcher_passes_on_and_a_closed_terminal_lose_nothing() {
     let stage = Stage::simulated(1, &[]);
-    let mut run = stage.start_post("/api/accounts?delay_ms=3000", &[]);
-    until("the request", async || !stage.bank.exchanges().is_empty()).await;
-    interrupt(&run);
-    let mut notes = BufReader::new(run.stderr.take().unwrap()).lines();
-    assert!(notes.any(|note| note.unwrap().contains("Interrupt once more")));
+    let run = stage.interrupted_post(3000).await;
     interrupt(&run);
     kill_process(Pid::from_child(&run), Signal::HUP).unwrap();
     assert!(report_of(run)["capture"].is_string());
@@ -114,11 +120,7 @@ async fn a_signal_that_a_launcher_passes_on_and_a_closed_terminal_lose_nothing()
 #[tokio::test(flavor = "multi_thread")]
 async fn a_second_interrupt_waits_for_nothing() {
     let stage = Stage::simulated(1, &[]);
-    let mut run = stage.start_post("/api/accounts?delay_ms=50000", &[]);
-    until("the request", async || !stage.bank.exchanges().is_empty()).await;
-    interrupt(&run);
-    let mut notes = BufReader::new(run.stderr.take().unwrap()).lines();
-    assert!(notes.any(|note| note.unwrap().contains("Interrupt once more")));
+    let run = stage.interrupted_post(50_000).await;
     // One within a second of the first is taken for its echo.
     testbed::clock::sleep(std::time::Duration::from_millis(1100)).await;
     interrupt(&run);
