@@ -406,3 +406,22 @@ async fn junk_under_a_pieces_name_has_the_entries_stored_again_only_once() {
     archiver.check(Share::All).await.unwrap_err();
     assert_ne!(archiver.step(&sources).await.unwrap().sent, 0);
 }
+
+/// Release 0.6.0 passes over a piece that reaches a segment's end, and so takes the archive to end before it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "an earlier release sees that the archive goes on")]
+async fn known_issue_an_earlier_release_overlooks_a_last_piece_that_crosses_a_segments_end() {
+    let (dir, root) = (tempfile::tempdir().unwrap(), Root::new(SecretKey::generate(), "test", 1).unwrap());
+    let (keys, addresses) = start_under(&root, dir.path(), 1, SEGMENT).await;
+    let (source, place) = (Source::from(Reader::new(&addresses[0], root.key())), dir.path().join("archive"));
+    let archiver = Archiver::new(place.to_str().unwrap(), root.key()).unwrap().deferring();
+    for size in [SEGMENT - 5, SEGMENT + 1] {
+        archiver.extend_to(point_at(&source, &keys[0], size).await, &source.reader, false).await.unwrap();
+    }
+    let names = Archive::new(place.to_str().unwrap(), root.key()).unwrap().list_pieces(None).await.unwrap();
+    let seen = names["founded"]
+        .iter()
+        .filter(|name| name.start >> HEIGHT == name.end >> HEIGHT)
+        .map(|name| name.end);
+    assert_eq!(seen.max(), Some(SEGMENT + 1), "an earlier release sees that the archive goes on");
+}

@@ -173,7 +173,16 @@ async fn a_damaged_segment_leaves_those_before_it_to_restore_and_is_stored_again
         assert_eq!(archiver.step(&sources).await.unwrap().copied, SEGMENT + 3);
         assert!(contents(&place(&cluster).join("segments")) == stored);
     }
-    let host = vault(&cluster, "vault");
+    // A link to itself fails as a store does, and not as damage.
+    let (host, last) = (vault(&cluster, "vault"), objects(&cluster, "segments").remove(2));
+    fs::rename(&last, cluster.path("aside")).unwrap();
+    std::os::unix::fs::symlink(&last, &last).unwrap();
+    let fetched = fetch_for_restore(&host, &place(&cluster)).await;
+    assert!(matches!(fetched, Err(ArchiveError::Store(_))), "{fetched:?}");
+    assert!(describe(&host).await.is_err());
+    // This goes on from the segments that the last attempt had sealed, so it needn't read the first.
+    fs::rename(cluster.path("aside"), &last).unwrap();
+    fs::write(objects(&cluster, "segments").remove(0), []).unwrap();
     assert_eq!(fetch_for_restore(&host, &place(&cluster)).await.unwrap(), None);
     let copy = describe(&host).await.unwrap();
     assert_eq!((copy.checkpoint, copy.is_cut_short), (whole, false));

@@ -171,6 +171,21 @@ async fn the_audit_finds_two_histories() {
         matches!(&audit, Err(AuditError::Violation(why)) if why.contains("a quorum signed")),
         "{audit:?}"
     );
+
+    // An audit ends at that finding. A monitor goes on to compare the entries.
+    let state = cluster.path("monitor");
+    let monitor = blindnotary_log_tools::Monitor::open(
+        &state,
+        cluster.addresses.clone(),
+        root.into(),
+        Default::default(),
+    );
+    let finding =
+        until("it has compared them", async || fs::read_to_string(state.join("findings/invalid.txt")).ok());
+    tokio::select! {
+        Err(error) = monitor.await.unwrap().run(None) => panic!("{error}"),
+        why = finding => assert!(why.starts_with("entry 1 differs"), "{why}"),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
