@@ -3,15 +3,18 @@
 //! That the borrower has made a request is no wish to have it take effect twice, and a bank may act on a GET. So a
 //! word such as [`ALLOW_READS`], which names no request, covers only those that can't carry a payee or an amount.
 
+use std::ops::Range;
+
 use blindnotary_decisions::{Error, Party};
 use blindnotary_proof::{
     Choices, Template, Values, shell_word,
     template::{Input, Request, shape::MAX_PAGES},
 };
+use percent_encoding::percent_decode_str;
 
 use crate::sending::{
-    ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, REQUEST_IDS, Rules, action_of, continues,
-    dropped_id, is_header, lasting, names_action, names_request, token_requests, url_of,
+    ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, REQUEST_IDS, Rules, Voucher, action_of,
+    continues, dropped_id, is_header, lasting, names_action, names_request, token_requests, url_of,
 };
 
 /// A request that awaits the borrower's approval.
@@ -21,6 +24,10 @@ pub struct Unapproved {
     pub name: String,
     /// Its address and body with the borrower's values, for their screen and not for a log. It isn't escaped.
     pub filled: String,
+    /// Its headers, with their holes unfilled, unless the borrower made that very request. A header can name an action.
+    pub headers: Vec<String>,
+    /// The later pages of its list that the name covers too, each spelled like `filled`.
+    pub pages: Vec<String>,
     /// Why it needs approval.
     pub risk: Risk,
 }
@@ -32,6 +39,8 @@ pub enum Risk {
     Unmade,
     /// Its method, such as POST, is one that may change something.
     Posts,
+    /// It has such a method, and no request that the borrower made vouches for it.
+    UnmadePost,
     /// It is a GET that names another method, or a mutation.
     NamesAction,
     /// It is a POST with a new id or token, so the bank can't know it for a replay.
@@ -44,6 +53,9 @@ impl Risk {
         match self {
             Self::Unmade => "you haven't made it yourself, and a bank may act on a GET",
             Self::Posts => "whatever it does would be done, even if you have just done it yourself",
+            Self::UnmadePost => {
+                "you haven't made this very request yourself, and whatever it does would be done"
+            }
             Self::NamesAction => {
                 "it names an action, which would be done even if you have just done it yourself"
             }
@@ -87,38 +99,73 @@ pub fn unapproved(template: &Template, values: &Values, choices: &Choices) -> Ve
     let is_allowed = |word: &str| choices.allow.iter().any(|it| it.eq_ignore_ascii_case(word));
     let has_word_on_posts = [ALLOW_BODIES, ALLOW_REPEATS, ALLOW_RENEWALS].into_iter().any(is_allowed);
     let is_named = |request: &Request| choices.allow.iter().any(|it| names_request(it, request));
-    let (mut open, mut unspent) = (Vec::new(), Vec::from_iter(&choices.allow));
-    let mut ask = |request: &Request, risk: Risk| {
-        let filled = request.spelled(|name| values.get(name).unwrap_or("…")).trim_end().to_owned();
-        open.push(Unapproved { name: action_of(request), filled, risk });
+    let (mut open, mut unspent) = (Vec::<Unapproved>::new(), Vec::from_iter(&choices.allow));
+    let fill = |it: &Request| it.spelled(|name| values.get(name).unwrap_or("…")).trim_end().to_owned();
+    let entry = |request: &Request, risk: Risk, is_made: bool| {
+        let headers = if is_made { Vec::new() } else { headers_of(request) };
+        Unapproved { name: action_of(request), filled: fill(request), headers, pages: Vec::new(), risk }
     };
-    let mut is_settled = vec![false; template.requests().len()];
+    let vouchers = rules.vouchers(choices);
+    // For each list, the last page that was named or listed, and its place in `open` if it has one.
+    let mut settled: Vec<Option<(&Request, Option<usize>)>> = vec![None; template.requests().len()];
     for (index, request) in template.all_requests().enumerate() {
-        if is_settled[request.origin()] && continues(template, request) {
+        // All pages after the first have one body.
+        let covers = |page: &Request| match page.page() {
+            0 => continues(template, request),
+            _ => action_of(page) == action_of(request),
+        };
+        if let Some((_, listed_at)) = settled[request.origin()].filter(|it| covers(it.0)) {
+            if let Some(at) = listed_at.filter(|_| request.method() != "GET") {
+                open[at].pages.push(fill(request));
+                open[at].pages.dedup();
+            }
             continue;
         }
-        let is_covered = match risk_of(&rules, index) {
+        // A name says nothing of a body, so whatever `check_sending` would spend one on must be listed.
+        let needs_name = vouchers[index] == Voucher::Missing;
+        let risk = match risk_of(&rules, index) {
+            None | Some(Risk::Unmade | Risk::Posts) if needs_name => Risk::UnmadePost,
             None => continue,
-            Some(Risk::Unmade) if is_allowed(ALLOW_READS) && !has_own_arguments(&rules, index) => continue,
-            Some(Risk::Posts | Risk::Renewed) if has_word_on_posts && !may_pay_again(&rules, index) => {
+            Some(risk) => risk,
+        };
+        let is_covered = match risk {
+            Risk::Unmade if is_allowed(ALLOW_READS) && !has_own_arguments(&rules, index) => continue,
+            Risk::Posts | Risk::Renewed
+                if has_word_on_posts && !needs_name && !may_pay_again(&rules, index) =>
+            {
                 continue;
             }
-            Some(Risk::Unmade) => is_named(request).then_some(()).ok_or(Risk::Unmade),
+            Risk::Unmade => is_named(request),
             // Each copy may take effect, so each needs its own approval.
-            Some(risk) => {
-                let at = unspent.iter().position(|it| names_request(it, request));
-                at.map(|at| _ = unspent.remove(at)).ok_or(risk)
-            }
+            _ => unspent
+                .iter()
+                .position(|it| names_request(it, request))
+                .map(|at| unspent.remove(at))
+                .is_some(),
         };
-        is_covered.unwrap_or_else(|risk| ask(request, risk));
-        is_settled[request.origin()] |= request.page() == 0;
+        settled[request.origin()] = Some((request, (!is_covered).then_some(open.len())));
+        if !is_covered {
+            open.push(entry(request, risk, rules.made(index).next().is_some()));
+        }
     }
     for request in token_requests(template).filter(|it| !is_named(it)) {
         if !is_allowed(ALLOW_READS) || is_ordering(&request.url(), template) {
-            ask(request, Risk::Unmade);
+            open.push(entry(request, Risk::Unmade, false));
         }
     }
     open
+}
+
+/// The header lines of `request`, as the template spells them.
+fn headers_of(request: &Request) -> Vec<String> {
+    // Its parts are the target, the cookies, each other header, and any body.
+    let mut lines = Vec::from_iter(request.parts().skip(1));
+    lines.pop_if(|last| last == request.body());
+    if let Some(cookies) = lines.first_mut().filter(|it| !it.is_empty()) {
+        cookies.insert_str(0, "cookie: ");
+    }
+    lines.retain(|line| !line.is_empty());
+    lines
 }
 
 /// The name of every request of `template`, for a program that wrote it, or whose user has seen and approved them all.
@@ -193,36 +240,37 @@ fn has_own_arguments(rules: &Rules, index: usize) -> bool {
     };
     let only_counts = matches!(&own[..], [lone] if is_counter(lone));
     let has_body = request.has_body() && !request.is_graphql_query();
-    has_body || (!only_counts && may_give_orders(&own, url_of(request).target()))
+    has_body || (!only_counts && may_give_orders(&own, url_of(request).target(), template))
 }
 
 /// Whether the `own` arguments of `target` say more than a path could, as a lone word such as `view=all` doesn't.
-fn may_give_orders(own: &[String], target: &str) -> bool {
-    let has_holes = target.split_once('?').is_some_and(|(_, query)| query.contains("{{"));
+fn may_give_orders(own: &[String], target: &str, template: &Template) -> bool {
+    // Beside a word that may be a payee, a hole or a date may be read as the amount.
+    let query = target.split_once('?').map_or("", |it| it.1);
+    let has_figure =
+        query.contains("{{") || query.split(['&', ';']).any(|it| is_date(value_of(it), template));
     match own {
         [] => false,
-        [lone] => has_holes || !lone.chars().all(|it| it.is_ascii_alphabetic() || "=_-".contains(it)),
+        [lone] => has_figure || !lone.chars().all(|it| it.is_ascii_alphabetic() || "=_-".contains(it)),
         _ => true,
     }
 }
 
 /// Whether the address of a page that is opened, or read for a token, [`may_give_orders`].
 fn is_ordering(url: &str, template: &Template) -> bool {
-    may_give_orders(&arguments(target_of(url), template), target_of(url))
+    may_give_orders(&arguments(target_of(url), template), target_of(url), template)
 }
 
 /// Each pair of a query, and each parameter or number in a path, but those whose value is a hole or a date.
 pub(crate) fn arguments(target: &str, template: &Template) -> Vec<String> {
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
     let in_path = path.split(['/', ';']).filter(|it| it.contains(['=', '%']) || is_number(it));
-    let days = Vec::from_iter(template.inputs().iter().filter_map(Input::day_as_sent));
     let is_chosen = |argument: &&str| {
         let value = value_of(argument);
         let is_hole = value.starts_with("{{") && value.find("}}") == Some(value.len() - 2);
-        let is_date = starts_as_day(value) || days.iter().any(|day| value.starts_with(day));
-        !(argument.is_empty() || is_hole || is_date)
+        !(argument.is_empty() || is_hole || is_date(value, template))
     };
-    in_path.chain(query.split('&')).filter(is_chosen).map(str::to_owned).collect()
+    in_path.chain(query.split(['&', ';'])).filter(is_chosen).map(str::to_owned).collect()
 }
 
 /// The path and the query of a whole `url`.
@@ -240,7 +288,29 @@ pub(crate) fn is_number(argument: &str) -> bool {
     value.starts_with(|it: char| it.is_ascii_digit()) && !value.contains(char::is_alphabetic)
 }
 
-fn starts_as_day(value: &str) -> bool {
-    let form = value.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it });
-    form.take(10).eq(*b"0000-00-00")
+/// Whether all of `value` is a day of the calendar or of an input, perhaps with a time.
+fn is_date(value: &str, template: &Template) -> bool {
+    let is_in = |at: Range<usize>, range: Range<u16>| {
+        value.get(at).and_then(|it| it.parse().ok()).is_some_and(|it| range.contains(&it))
+    };
+    let is_day = form_of(value).starts_with("0000-00-00")
+        && is_in(0..4, 1970..2100)
+        && is_in(5..7, 1..13)
+        && is_in(8..10, 1..32);
+    let mut days = template.inputs().iter().filter_map(Input::day_as_sent);
+    (is_day && is_time_or_empty(&value[10..]))
+        || days.any(|day| value.strip_prefix(&day).is_some_and(is_time_or_empty))
+}
+
+/// Whether `rest`, which follows a day, is nothing or a time such as `T23:59:59.999Z`.
+fn is_time_or_empty(rest: &str) -> bool {
+    let form = form_of(&percent_decode_str(rest).decode_utf8_lossy());
+    let zones = ["Z", "+00:00", "-00:00", "+0000", "-0000"];
+    let time = zones.iter().find_map(|zone| form.strip_suffix(zone)).unwrap_or(&form);
+    let clock = time.strip_prefix(['T', ' ', '+']).unwrap_or_default();
+    time.is_empty() || (clock.len() >= "00:00".len() && "00:00:00.000000000".starts_with(clock))
+}
+
+fn form_of(text: &str) -> String {
+    text.replace(|it: char| it.is_ascii_digit(), "0")
 }

@@ -49,7 +49,7 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     let is_body_allowed = |index: usize| is_allowed(ALLOW_BODIES) && rules.varies_made(index);
     let is_named = |request: &Request| allowed_hosts(choices).any(|allowed| names_server(allowed, request));
     let refuse = |problem: String| Err(Error::new("credential", Party::Local, problem));
-    let (mut spent, mut unspent) = (Vec::new(), Vec::from_iter(&choices.allow));
+    let (vouchers, mut unspent) = (rules.vouchers(choices), Vec::from_iter(&choices.allow));
     for (index, request) in template.all_requests().enumerate() {
         let host = request.host();
         if let Some(value) = rules.stray_value(index, choices).filter(|_| !is_named(request)) {
@@ -76,17 +76,11 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
                 template.fetches()
             ));
         }
-        // A list's later pages have one body, and its second page has had to be allowed.
-        let is_vouched_for = is_body_allowed(index) || (request.page() > 1 && is_action_allowed(request));
-        if rules.only_reads(index) || (is_vouched_for && may_repeat(request, choices)) {
+        if vouchers[index] == Voucher::Needless {
             continue;
         }
         let flag = flag_for(request);
-        // Each request that the borrower made or allowed vouches for one of the template's.
-        let mut vouching =
-            rules.made(index).chain(rules.made_but_for_figures(index).filter(|_| is_allowed(ALLOW_BODIES)));
-        if let Some(seen) = vouching.find(|seen| !spent.contains(seen)) {
-            spent.push(seen);
+        if let Voucher::Seen(seen) = vouchers[index] {
             // The template's word that it only reads is no reason to pass the bank's guard against replays.
             let is_waived =
                 may_repeat(request, choices) || is_action_allowed(request) || !request.renewals().is_empty();
@@ -180,7 +174,8 @@ pub(super) fn token_requests(template: &Template) -> impl Iterator<Item = &Reque
     template.requests().iter().flat_map(Request::renewals).filter_map(|it| Some(&it.page.as_ref()?.request))
 }
 
-/// Whether `request` is for a later page of a list, and its address differs from the first page's in one number at most.
+/// Whether `request` is for a later page of a list, and its address and its body each differ from the first
+/// page's in one number at most.
 pub(super) fn continues(template: &Template, request: &Request) -> bool {
     let [own, first] = [request, template.request(request.origin())].map(url_of);
     let mut new = arguments(own.target(), template);
@@ -190,6 +185,27 @@ pub(super) fn continues(template: &Template, request: &Request) -> bool {
     request.page() > 0
         && (own.authority(), words(&own)) == (first.authority(), words(&first))
         && matches!(&new[..], [] | [_] if new.iter().all(|it| is_number(it)))
+        && only_turns_page(template.request(request.origin()), request)
+}
+
+/// Whether the body of `later` is that of `first`, but for one number or the cursor.
+fn only_turns_page(first: &Request, later: &Request) -> bool {
+    let (old, mut new) = (first.body(), later.body().to_owned());
+    if old == new {
+        return true;
+    }
+    if let Some(cursor) = later.cursor() {
+        new = new.replace(&format!("{{{{{cursor}}}}}"), "0");
+    }
+    let [old, new] = [old, &new].map(|body| Vec::from_iter(body.split_inclusive(['&', '=', ',', ':', '}'])));
+    let is_figure = |piece: &str| {
+        let value = piece.trim_end_matches(['&', ',', '}']).trim().trim_matches('"');
+        value == "null" || value.bytes().all(|it| it.is_ascii_digit())
+    };
+    let at = |pieces: &[&str], index: usize| pieces.get(index).copied().unwrap_or_default().to_owned();
+    let pairs = (0..old.len().max(new.len())).map(|index| (at(&old, index), at(&new, index)));
+    let changes = Vec::from_iter(pairs.filter(|(old, new)| old != new));
+    changes.len() <= 1 && changes.iter().all(|(old, new)| is_figure(old) && is_figure(new))
 }
 
 /// One of [`REQUEST_IDS`] that `seen` has and `request` lacks.
@@ -312,6 +328,17 @@ pub(super) fn names_action<'v>(part: &str, value_of: impl Fn(&str) -> Option<&'v
     names_method || has_mutation || escapes("\\u00") || escapes("%u00")
 }
 
+/// What lets a request be sent, short of its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Voucher {
+    /// It only reads, or the borrower has said that it is harmless however often it is sent.
+    Needless,
+    /// The borrower made it. This is its place among those seen.
+    Seen(usize),
+    /// Nothing does, so it uses up one name.
+    Missing,
+}
+
 pub(super) struct Rules<'a> {
     pub template: &'a Template,
     pub values: &'a Values,
@@ -321,6 +348,25 @@ pub(super) struct Rules<'a> {
 impl<'a> Rules<'a> {
     pub fn new(template: &'a Template, values: &'a Values) -> Self {
         Self { template, values, seen: values.seen().collect() }
+    }
+
+    /// The voucher of each of the template's requests. One that the borrower made vouches for only one of them.
+    pub fn vouchers(&self, choices: &Choices) -> Vec<Voucher> {
+        let allows_bodies = choices.allow.iter().any(|it| it.eq_ignore_ascii_case(ALLOW_BODIES));
+        let mut vouchers = Vec::new();
+        for (index, request) in self.template.all_requests().enumerate() {
+            // A list's later pages have one body, and its second page has had to be allowed.
+            let is_allowed = (allows_bodies && self.varies_made(index))
+                || (request.page() > 1 && choices.allow.iter().any(|it| names_request(it, request)));
+            let voucher = if self.only_reads(index) || (is_allowed && may_repeat(request, choices)) {
+                Voucher::Needless
+            } else {
+                let seen = self.made(index).chain(self.made_but_for_figures(index).filter(|_| allows_bodies));
+                seen.map(Voucher::Seen).find(|it| !vouchers.contains(it)).unwrap_or(Voucher::Missing)
+            };
+            vouchers.push(voucher);
+        }
+        vouchers
     }
 
     /// The requests that were seen going to the host and port of `request`. A cookie for a whole domain is saved for each

@@ -3,7 +3,7 @@
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_proof::{Choices, Template, Values, template::Observed};
 use blindnotary_requests::{
-    approval::{check_approved, request_names},
+    approval::{check_approved, request_names, unapproved},
     draft::{DraftOptions, draft_template},
     sending::{ALLOW_READS, check_sending},
 };
@@ -845,6 +845,14 @@ fn allowing_reads_covers_no_argument_of_the_templates_own() {
         ("v2/accounts", true),
         ("customers/{{id}}/accounts", true),
         ("accounts?of={{id}}&since=2027-01-31", true),
+        ("accounts?from=2026-01-31T00:00:00Z&to=2027-01-31T23%3A59%3A59.999-05:00", true),
+        ("pay?to=1234-56-78901&amount=0900-00-00", false),
+        ("pay?to=stranger&amount=2027-01-10", false),
+        ("pay?amount=0900-01-01", false),
+        ("pay?to=2027-01-10555", false),
+        ("pay?on=2027-01-10;to=stranger;amount=900", false),
+        ("pay?on=2027-01-10T00:00%26to%3Dstranger", false),
+        ("pay/1234-56-78901", false),
     ] {
         let mut second = with_token(&format!("bank.example/{target}"));
         second["no_uploads"] = true.into();
@@ -888,4 +896,76 @@ fn one_approval_covers_a_lists_pages_but_no_other_address_among_them() {
         let values = pasted(&template, Request::new(first).unwrap());
         assert_eq!(is_approved(&template, &values, &["reads"]), is_list);
     }
+}
+
+/// No form tells a date from an amount that a bank reads up to its first dash.
+#[test]
+#[should_panic(expected = "allowing reads covers it")]
+fn known_issue_allowing_reads_covers_an_amount_that_is_a_real_date() {
+    let template = template(json!([with_token("bank.example/pay/stranger?amount=2027-01-10")]), json!({}));
+    assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
+}
+
+/// All that the borrower is asked about, and the names that their yes adds.
+fn question(template: &Template, values: &Values, allow: &[&str]) -> (String, Vec<String>) {
+    let choices = Choices { allow: allow.iter().map(|&it| it.to_owned()).collect(), ..Choices::default() };
+    let open = unapproved(template, values, &choices);
+    let shown = open.iter().flat_map(|it| [&it.filled].into_iter().chain(&it.pages).chain(&it.headers));
+    (Vec::from_iter(shown.cloned()).join("\n"), open.into_iter().map(|it| it.name).collect())
+}
+
+#[test]
+fn a_yes_to_a_lists_first_page_covers_no_other_body() {
+    for (later, shown, names) in [
+        ("op=list&n={{page}}", "op=list&n=2", 1),
+        ("op=pay&to=stranger&n={{page}}", "to=stranger", 2),
+        ("op=pay&n={{page}}", "op=pay", 2),
+        ("op=list&n={{page}}&confirm=1", "confirm=1", 2),
+    ] {
+        let mut request = transfer("op=list&n=1");
+        request["content_type"] = "application/json".into();
+        request["pages"] = json!({"most": 2, "body": later});
+        request["json"] = json!({"of": "{of}", "rows": [{"tx": "{tx}"}]});
+        request["lists"] = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
+        let fields = json!({"of": {"type": "id", "pattern": "c-[0-9]{5,}"}, "tx": {"type": "id"}});
+        let template = json!({"version": 4, "link": "of", "requests": [request], "fields": fields});
+        let template = Template::parse(&template.to_string()).unwrap();
+        let values = pasted(&template, Request::new("bank.example/pay").unwrap().body("op=list&n=1"));
+        let (asked, added) = question(&template, &values, &[]);
+        assert!(asked.contains(shown) && added.len() == names, "{asked}");
+        assert_eq!(is_approved(&template, &values, &["POST bank.example/pay"]), names == 1, "{later}");
+        assert!(is_approved(&template, &values, &Vec::from_iter(added.iter().map(String::as_str))));
+    }
+}
+
+#[test]
+fn a_name_that_a_read_needs_is_not_spent_on_another_post() {
+    const NAME: &str = "POST bank.example/pay";
+    let mut read = transfer("op=view&acct={{acct}}");
+    read["no_uploads"] = true.into();
+    let made = || Request::new("bank.example/pay").unwrap().body("op=view&acct=7712345678");
+    let both = template(json!([read, transfer("op=pay&to=stranger")]), json!({}));
+    let values = pasted(&both, made());
+    let alone = template(json!([read]), json!({}));
+    for word in ["repeats", "bodies", "renewals"] {
+        assert!(question(&both, &values, &[word]).0.contains("to=stranger"), "{word}");
+        assert!(
+            !is_approved(&both, &values, &[word, NAME]) && is_approved(&both, &values, &[word, NAME, NAME])
+        );
+        assert!(is_approved(&alone, &pasted(&alone, made()), &[word, NAME]));
+    }
+}
+
+#[test]
+fn the_question_shows_the_headers_of_a_request_that_the_borrower_did_not_make() {
+    let asked = |request: Value| {
+        let template = template(json!([request]), json!({}));
+        let values = pasted(&template, Request::new("bank.example/pay").unwrap().body("op=list"));
+        question(&template, &values, &[]).0
+    };
+    let mut request = transfer("op=list");
+    assert_eq!(asked(request.clone()), "POST https://bank.example/pay\nop=list");
+    request["headers"]["X-Amz-Target"] = "Bank.CloseAccount".into();
+    let asked = asked(request);
+    assert!(asked.contains("Bank.CloseAccount") && !asked.contains(TOKEN), "{asked}");
 }

@@ -33,12 +33,18 @@ pub(super) fn inflate(body: Vec<u8>, codings: &[String]) -> Result<Vec<u8>> {
     inflated.map_err(|error| error.because("compressed"))
 }
 
-/// The file's name and comment in the header of a `body` in gzip. A proof discloses them, but they inflate to nothing.
-pub(super) fn gzip_label(body: &[u8]) -> Option<String> {
-    let decoder = flate2::bufread::GzDecoder::new(body);
-    let header = decoder.header()?;
-    let parts = [header.filename(), header.comment(), header.extra()].into_iter().flatten();
-    let parts = Vec::from_iter(parts.map(String::from_utf8_lossy));
+/// The names and comments of all members of a `body` in gzip. A proof discloses them, but they inflate to nothing.
+pub(super) fn gzip_label(mut body: &[u8]) -> Option<String> {
+    let (mut parts, mut room) = (Vec::new(), MAX_BODY as u64 + 1);
+    while room > 0 {
+        let member = flate2::bufread::GzDecoder::new(&mut body);
+        let Some(header) = member.header() else { break };
+        let texts = [header.filename(), header.comment(), header.extra()].into_iter().flatten();
+        parts.extend(texts.map(|it| String::from_utf8_lossy(it).into_owned()));
+        // Only inflating a member shows where the next one starts.
+        let Ok(len) = std::io::copy(&mut member.take(room), &mut std::io::sink()) else { break };
+        room -= len;
+    }
     (!parts.is_empty()).then(|| parts.join(" | "))
 }
 

@@ -20,7 +20,10 @@ pub(super) fn ask(output: &Output, template: &Template, values: &Values, choices
     }
     output.note("The template would send this in your name:");
     for request in &open {
-        request.filled.splitn(2, '\n').for_each(|part| output.note(format_args!("  {}", escape(part))));
+        for text in [&request.filled].into_iter().chain(&request.pages) {
+            text.splitn(2, '\n').for_each(|part| output.note(format_args!("  {}", escape(part))));
+        }
+        request.headers.iter().for_each(|line| output.note(format_args!("    With {}", escape(line))));
         output.note(format_args!("    Take care: {}.", request.risk.warning()));
     }
     if says_yes(output, "Say no to a payment or a change. Send it?") { approved } else { choices }

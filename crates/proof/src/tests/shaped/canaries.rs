@@ -164,10 +164,14 @@ fn a_document_gives_away_only_itself_and_what_its_items_say() {
             let mut body = flock.mark(page).into_bytes();
             let own = canaries_in(&body);
             if headers.contains("gzip") {
-                let labelled = flate2::GzBuilder::new().filename(flock.mark("@")).comment(flock.mark("@"));
-                let mut zipping = labelled.write(Vec::new(), Default::default());
-                zipping.write_all(&body).unwrap();
-                body = zipping.finish().unwrap();
+                let members = body.chunks(body.len().div_ceil(2)).flat_map(|half| {
+                    let labelled =
+                        flate2::GzBuilder::new().filename(flock.mark("@")).comment(flock.mark("@"));
+                    let mut zipping = labelled.write(Vec::new(), Default::default());
+                    zipping.write_all(half).unwrap();
+                    zipping.finish().unwrap()
+                });
+                body = members.collect();
             }
             let mut response = response(flock, (kind, headers), &body);
             let answer = format!(
