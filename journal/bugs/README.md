@@ -231,6 +231,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Ordinary exports couldn't be drafted](ordinary-exports-could-not-be-drafted.md)
 - [`partial` waived every check of a table](partial-waived-every-check.md)
 - [The oldest row's sign went unconfirmed](the-oldest-rows-sign-went-unconfirmed.md)
+- [An amendment moved a field to a limit, or hid a row's kind](amendment-moved-a-label-or-hid-a-kind.md)
+- [A payment spelled as a date passed for a read](payment-spelled-as-a-date.md)
+- [A yes to a read sent a payment](yes-to-a-read-sent-a-payment.md)
 
 ## What else a page can be taken for
 
@@ -359,6 +362,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The review omitted an edit's tags](review-omitted-an-edits-tags.md)
 - [The lender's page mishandled tables, and another tab's withdrawal](the-lenders-page-mishandled-tables.md)
 - [The review hid what a table shows](the-review-hid-what-a-table-shows.md)
+- [A second gzip member's label had no consent](second-gzip-label-had-no-consent.md)
+- [Two workers let one login lose five sessions](workers-gave-a-login-five-guesses.md)
 
 ## Drafts and trials
 
@@ -442,6 +447,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A page without its loans, or without its cursor, proved no debts](a-missing-section-or-cursor-proved-no-debts.md)
 - [`template revise` published a text that was called personal](revise-published-personal-text.md)
 - [A draft's doubts missed what the samples showed](a-drafts-doubts-missed-what-samples-showed.md)
+- [A skip could hide a debt, moved money counted twice, and shared texts were published](a-limit-skipped-what-could-be-a-debt.md)
+- [A draft counted every group of rows, though nothing inside them told them apart](groups-that-nothing-inside-tells-apart.md)
 
 ## Where a login is sent, and how often
 
@@ -659,6 +666,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Faults of admission and failover that we weighed and left (open)](left-open-in-admission-and-failover.md)
 - [A report of demand cut its notary off from the log](demand-report-cut-a-notary-off.md)
 - [The relay and the service ignored the limit on open files](listeners-ignored-the-file-limit.md)
+- [Newcomers evicted a served POST just as the log came back](newcomers-evicted-a-served-post.md)
 
 ## Restores, and which history is the log's
 
@@ -836,6 +844,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A store's settings and answers could crash or stall the tools, or leak a token](stores-settings-and-answers-crashed-the-tools.md)
 - [Two fleets could start archives in one place](two-fleets-in-one-archive.md)
 - [An object that could not be read voided the archive, or was silently left out](unreadable-object-voided-the-archive.md)
+- [An audit of an archive alone kept no evidence](archive-only-audit-kept-no-evidence.md)
+- [An audit skipped a history that began and ended between two looks](audit-skipped-a-history-between-two-looks.md)
+- [A backup ignored a seal, and a restore took the dead branch](backup-ignored-a-seal.md)
+- [One junk object made the archiver send its tail for ever](junk-made-the-archiver-resend.md)
+- [A recovery forgot the keys that were registered before the damage](recover-forgot-the-keys-before-the-damage.md)
 
 ## Keys, revocations and dates
 

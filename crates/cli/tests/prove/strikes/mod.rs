@@ -144,7 +144,11 @@ impl Trial {
             assert!(began.elapsed() < PATIENCE, "{strike:?} hangs");
             match (arrived.try_recv(), fault) {
                 (Ok(resume), Some(fault)) => {
-                    struck = Some(self.handshakes() > handshakes);
+                    // On a busy machine the spare may have sealed it, and the first notary counts no handshake. A relay
+                    // carries it all the same.
+                    let is_relayed = course.lock().unwrap().requests > 0
+                        && matches!(fault, Fault::Dead(RELAY) | Fault::Frozen(RELAY) | Fault::Cut(RELAY));
+                    struck = Some(is_relayed || self.handshakes() > handshakes);
                     self.strike(fault, (&child, &course), resume);
                 }
                 _ => thread::sleep(Duration::from_millis(10)),
