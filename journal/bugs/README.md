@@ -21,7 +21,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A login far above its `usual_length`, or with none above 4 KB a session, needs a second download | Raise `usual_length` | |
 | Pages by a cursor that isn't `stable`, or with shown rows, take a session each, so a long list can miss its minute | Ask the bank for longer pages | [More](long-list-by-cursor-gave-no-proof.md) |
 | A 10 KB request on a fast, distant link [takes 5% longer](../targets-0.5.0.md). No test | None | |
-| With Rust 1.95, an app's module is 0.2% over its target of 2.5 MB | Build it with 1.96 | [More](module-outgrew-its-target.md) |
+| With Rust 1.95, an app's module is 0.4% over its target of 2.5 MB | Build it with 1.96 | [More](module-outgrew-its-target.md) |
 | Some borrowers with under 1 Mbit/s fail | Use a faster link | |
 | A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [More](sick-relay-over-five-seconds.md) |
 | If all notaries drain at once, as after a restore, one slow borrower can keep its notary away for 40 s. The backlog then costs newcomers up to 9 s. No test | Start each notary as soon as it has exited | [More](../promises-checked-0.6.0.md#the-failures) |
@@ -232,8 +232,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`partial` waived every check of a table](partial-waived-every-check.md)
 - [The oldest row's sign went unconfirmed](the-oldest-rows-sign-went-unconfirmed.md)
 - [An amendment moved a field to a limit, or hid a row's kind](amendment-moved-a-label-or-hid-a-kind.md)
-- [A payment spelled as a date passed for a read](payment-spelled-as-a-date.md)
-- [A yes to a read sent a payment](yes-to-a-read-sent-a-payment.md)
 
 ## What else a page can be taken for
 
@@ -363,7 +361,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The lender's page mishandled tables, and another tab's withdrawal](the-lenders-page-mishandled-tables.md)
 - [The review hid what a table shows](the-review-hid-what-a-table-shows.md)
 - [A second gzip member's label had no consent](second-gzip-label-had-no-consent.md)
-- [Two workers let one login lose five sessions](workers-gave-a-login-five-guesses.md)
 
 ## Drafts and trials
 
@@ -481,6 +478,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A pasted payment was made again, and a GET could pay unasked](pasted-payment-was-made-again.md)
 - [The flow misreported every failure of a renewed POST](renewed-post-misreported-every-failure.md)
 - [A renewed token was cut at an escape, or left encoded](renewed-token-was-cut.md)
+- [A payment spelled as a date passed for a read](payment-spelled-as-a-date.md)
+- [A yes to a read sent a payment](yes-to-a-read-sent-a-payment.md)
 
 ## Counting a login's lost sessions
 
@@ -510,6 +509,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A long login of words was never counted](long-wordy-login-was-never-counted.md)
 - [One lost session spread to every login of a host](lost-count-spread-to-every-login.md)
 - [In npm, a prepared session ran before its count was stored](prepared-session-outran-its-count.md)
+- [Two workers let one login lose five sessions](workers-gave-a-login-five-guesses.md)
 
 ## Where a response ends
 

@@ -11,3 +11,13 @@
 It went back to 2.8 when the module took 2,739,634 bytes: the frozen readers have left it, which spared about 0.2 MB, and Zopfli packs it, which spares about 0.14. More passes of `wasm-opt` spare nothing. In 0.5.0's module, data took 0.62 MB, such as charsets, roots, public suffixes and three tables of HTML's character references. Generic code of `core` and `alloc` took 0.49, of which 0.08 were sorts.
 
 It then lost 0.2 MB, and gained as much in tables of transactions, compressed documents and ML-KEM. It took 2,726,499 bytes. [The journal](../browser-finish.md#the-module) has each share, and what is left to try.
+
+**After 0.6.0,** the gate, the checks of tables and the wider search for logins took it to 2,577,828 bytes, over the test's limit. We built three variants with Rust 1.95:
+
+| Also optimised for size | Bytes |
+|---|--:|
+| `ring` and `curve25519-dalek`, at `s` | 2,549,437 |
+| **`shape`, at `z` in place of `s`** | **2,510,112** |
+| That, and `zk` at `s` | 2,463,479 |
+
+We took the second, which leaves the arithmetic of sessions and proofs alone. It still misses the target by 0.4%. What it costs an app or Firefox's extension in reading a page hasn't been measured.

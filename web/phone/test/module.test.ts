@@ -12,7 +12,7 @@ const packed = Buffer.from(pieces.join(""), "base64");
 test("an app carries the whole module", () =>
   assert.ok(gunzipSync(packed).equals(readFileSync(flowModule("flow").wasm))));
 
-// The target is 2.5 MB, which Rust 1.96 meets and 1.95 just misses (journal/bugs/module-outgrew-its-target.md).
+// The target is 2.5 MB, which Rust 1.95 just misses (journal/bugs/module-outgrew-its-target.md).
 test("the module stays within 2% of its target", { skip: !!process.env.BLINDNOTARY_STABLE }, () =>
   assert.ok(packed.length <= 2_550_000, `the module takes ${packed.length} bytes`),
 );
