@@ -232,6 +232,36 @@ async fn no_further_post_is_sent_for_a_proof_that_has_lost_a_page_or_its_minute(
 }
 
 #[test]
+fn no_further_post_is_sent_once_a_page_was_served_and_refused() {
+    clock::simulate();
+    let scene = Scene::new();
+    let once = |number| scene.request(&format!("/page/{number}"), json!({"repeatable": false}));
+    let mut requests = Vec::from_iter((0..5).map(once));
+    requests[1..].iter_mut().for_each(|request| request["json"]["name"] = "{value}".into());
+    scene.write(requests.into(), json!({}), json!({}));
+    let allowed = Vec::from_iter((1..5).map(|number| format!("--allow=GET harbor.test/page/{number}")));
+    for (first, is_good) in [((401, page()), false), ((200, json!({})), false), ((200, page()), true)] {
+        let first = std::sync::Mutex::new(Some(first));
+        scene.site.serve(move |_| {
+            let first = first.lock().unwrap().take();
+            // Two sessions run at once. The next two keep the rest waiting until the first page has been judged.
+            let (status, page) = first.unwrap_or_else(|| {
+                tokio::runtime::Runtime::new().unwrap().block_on(clock::sleep(Duration::from_secs(1)));
+                (200, page())
+            });
+            Some((status, page.to_string()))
+        });
+        let ran = scene.prove("/page/0", &Vec::from_iter(allowed.iter().map(String::as_str)));
+        let sent = scene.site.provers_requests().len();
+        assert!(
+            (ran.code == 0) == is_good && if is_good { sent == 5 } else { (1..=3).contains(&sent) },
+            "{sent} were sent: {}",
+            ran.stderr
+        );
+    }
+}
+
+#[test]
 fn a_posts_redirect_is_kept_if_it_cannot_be_followed_or_leads_to_a_refusal() {
     let stage = Stage::simulated(1, &[]);
     let site = Site::start(&stage);

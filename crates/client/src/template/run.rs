@@ -27,7 +27,7 @@ pub struct Run<'a> {
     template: &'a Template,
     options: &'a TemplateOptions,
     keeping: Option<&'a Keeping<'a>>,
-    minute: &'a Minute,
+    pub minute: &'a Minute,
     /// What the borrower gave.
     login: Values,
     /// What the login and attested responses gave. Each fetch has its own, since a value may be good for one use.
@@ -379,6 +379,10 @@ impl<'a> Run<'a> {
     /// Keeps a session whose pages gave this `error`. The borrower may yet choose otherwise, or be unable to fetch them again.
     fn refuse(&mut self, share: &Share, fetched: Box<Fetched>, error: Error) -> Error {
         self.fetched.push((share.clone(), fetched));
+        // Only if other choices could make a proof is it worth spending the other requests on a whole capture.
+        if !matches!(error.kind(), "credential" | "usage") {
+            self.minute.lose_page();
+        }
         error
     }
 

@@ -125,7 +125,8 @@ where
                     self.open(share, capacity, None);
                 }
             }
-            failure = failure.or_else(|| self.cue_those_ready(run).err());
+            failure =
+                failure.or_else(|| self.cue_those_ready(run).inspect_err(|_| run.minute.lose_page()).err());
             run.wait = Default::default();
             self.uncued.retain(|_| failure.is_none());
             let Some(Ended { share, mut stats, attempts, outcome }) = self.open.next().await else {

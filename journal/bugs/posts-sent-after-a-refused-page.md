@@ -1,0 +1,11 @@
+# POSTs were still sent after a page had been refused
+
+**Found by** a model that tested the gate.
+
+**How it showed.** A template's GET was answered with 401, 404 or a page that didn't fit. Its waiting POSTs left seconds later, for a proof that was already lost.
+
+**Cause.** The gate heard only of a fetch that failed, and not of a page that was attested and then refused.
+
+**Fix.** It hears of those too, and of a later request that can't be built. The exceptions are a credential that would show and a pick of no row, since `disclose` can make a proof of the whole capture with other choices.
+
+**Test.** `no_further_post_is_sent_once_a_page_was_served_and_refused`.
