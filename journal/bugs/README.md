@@ -603,6 +603,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A POST that was answered by a redirect kept nothing](redirected-post-kept-nothing.md)
 - [A relay cut a slow download](relay-cut-a-slow-download.md)
 - [On a weak link, a template's pages missed their minute](weak-link-missed-the-minute.md)
+- [POSTs were still sent after a page had been refused](posts-sent-after-a-refused-page.md)
 
 ## The packages and the extension
 

@@ -906,6 +906,13 @@ fn known_issue_allowing_reads_covers_an_amount_that_is_a_real_date() {
     assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
 }
 
+#[test]
+#[should_panic(expected = "allowing reads covers it")]
+fn known_issue_allowing_reads_covers_an_amount_with_its_currency_in_the_path() {
+    let template = template(json!([with_token("bank.example/pay/900USD?to=stranger")]), json!({}));
+    assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
+}
+
 /// All that the borrower is asked about, and the names that their yes adds.
 fn question(template: &Template, values: &Values, allow: &[&str]) -> (String, Vec<String>) {
     let choices = Choices { allow: allow.iter().map(|&it| it.to_owned()).collect(), ..Choices::default() };

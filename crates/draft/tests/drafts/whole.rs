@@ -272,6 +272,31 @@ fn a_heading_among_the_rows_of_json_is_doubted() {
 }
 
 #[test]
+#[should_panic(expected = "a loan counts as funds")]
+fn known_issue_a_heading_of_json_that_has_an_amount_is_not_doubted() {
+    let item = |nick: &str, sum: &str, header: bool| json!({"nick": nick, "sum": sum, "header": header});
+    let of = |name: &str, [own, saved, owed]: [&str; 3]| {
+        let items = [
+            item("Deposits", "0.00", true),
+            item(own, saved, false),
+            item("Loans", "0.00", true),
+            item(&own.repeat(2), owed, false),
+        ];
+        json!({"name": name, "items": items})
+    };
+    let samples = [of("Ann", ["Roof", "300.50", "41.00"]), of("Bob", ["Trip", "812.25", "77.00"])];
+    let said = "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; hold items.header; free rest";
+    let outcome = of_json(samples, said);
+    let Outcome::Wrote(text) = outcome else { panic!("{outcome:?}") };
+    let (template, page) =
+        (Template::parse(&text).unwrap(), of("Cy", ["Car", "12.00", "900.00"]).to_string());
+    let head = head(JSON);
+    let picked =
+        template.shape().unwrap().pick(&[vec![Page { head: &head, body: page.as_bytes(), cursor: b"" }]]);
+    assert!(picked.is_err(), "a loan counts as funds");
+}
+
+#[test]
 fn groups_of_json_that_every_sample_has_are_doubted_whether_their_titles_are_held_or_free() {
     let group = |title: &str, sum: &str| json!({"title": title, "items": [{"no": "a", "sum": sum}]});
     let samples = ["Ann", "Bob"]

@@ -80,6 +80,19 @@ fn a_neighbour_that_a_field_could_read_is_amendable_under_no_alignment() {
 }
 
 #[test]
+#[should_panic(expected = "an amendment can swap the columns")]
+fn known_issue_an_amendment_moves_titles_that_a_text_parts_from_their_rows() {
+    let layout = |titles: &str, rows: &str| {
+        format!("<table><tr><th>Name</th>{titles}</tr></table><p>Your accounts</p><table>{rows}</table>")
+    };
+    let rows = "{rows accounts}<tr><td>{text}</td><td>{funds}</td><td>{like funds}</td></tr>{end}";
+    let outline = layout("<th>Balance</th><th>Limit</th>", rows);
+    let page =
+        layout("<th>Limit</th><th>Balance</th>", "<tr><td>Roof</td><td>$9,000.00</td><td>$12.00</td></tr>");
+    assert!(!is_amendable(&outline, one(), &page), "an amendment can swap the columns");
+}
+
+#[test]
 fn no_amendment_moves_the_titles_of_columns() {
     let cells = |tag: &str, texts: &str| -> String {
         texts.split(' ').map(|it| format!("<{tag}>{}</{tag}>", it.replace('_', " "))).collect()
