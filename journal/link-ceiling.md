@@ -22,6 +22,7 @@ Each is one run of `narrow.py --notaries 1 --threads 4 --mtu 1500`, with a notar
 | 1. Twice the crowd that last raised the total, or that ran beside a quick download | | 2 of 198 | 29 of 75 |
 | 2. A gain speaks only for a crowd in proportion, and a full link opens after two trials in a row | 0 of 167 | 10 of 189 | 0 of 34 |
 | 3. A quick download earns a few places, and not a doubling | 3 of 150 | 4 of 144 | 16 of 55 |
+| **As it stands,** built as the tests build it | 2 of 169 | 3 of 171 | 5 of 43 |
 
 On 5 Mbit/s, no run ended within the 280 s that it was given.
 
@@ -37,6 +38,7 @@ Version 3 failed a simulated test with 200 weak borrowers, in which the total re
 
 - **The first total can be measured too low,** while sessions are still computing. The next then passes for a gain, which let 33 downloads onto 20 Mbit/s in version 3.
 - **Twelve downloads may always start,** which is too many for 5 Mbit/s.
+- Two dozen borrowers behind one narrow link of their own can close the notary to others, as in 0.6.0. Counting each other address once in the ceiling didn't cure that.
 - The window should go once the ceiling can do its work.
 
 **Test.** `a_flood_does_not_overfill_a_link_that_favours_new_downloads_even_if_its_rate_is_stated_too_high`. Without the ceiling its sessions take 91 s, and the goodput is 48%.

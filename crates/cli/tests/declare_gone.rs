@@ -113,6 +113,7 @@ async fn a_post_is_not_sent_through_a_session_that_was_prepared_before_the_word(
     lose_a_host(&mut stage, |_| ()).await;
     declare_gone(&stage, &["--seat", "2"]).ok();
     stage.proved().await;
+    stage.until_a_session_ends_for_the_log().await;
     let request = stage.request().body("a=1");
     let proved = client.prove_prepared(prepared, &request, &rig::whole_body()).await.unwrap();
     assert_eq!((proved.stats.setbacks[0].kind(), proved.stats.sessions_lost), ("log_unavailable", 0));

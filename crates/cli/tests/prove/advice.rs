@@ -52,8 +52,9 @@ fn an_earlier_error_status_does_not_hide_a_session_that_was_lost() {
     let customer = format!("customer={}", stage.login.customer);
     for (repeatable, advice) in [(false, "check_outcome"), (true, "log_in_again")] {
         stage.write_changed_template(|template| {
-            add_query(template, 0, "status=503");
-            add_query(template, 1, "delay_ms=2000&cut=9");
+            // Once the first page is refused, the second request no longer leaves.
+            add_query(template, 0, "delay_ms=8000&status=503");
+            add_query(template, 1, "delay_ms=10000&cut=9");
             template["requests"][1]["repeatable"] = repeatable.into();
         });
         assert_advises(&stage.prove_template(&["--var", &stage.token_flag(), "--var", &customer]), advice);

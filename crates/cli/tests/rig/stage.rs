@@ -112,6 +112,13 @@ impl Stage {
         fs::write(self.cluster.path(name), text).unwrap();
     }
 
+    /// Waits until the notary has ended a prepared session that the log would refuse. It takes a heartbeat to notice one.
+    pub async fn until_a_session_ends_for_the_log(&self) {
+        let has_ended = |line: &str| line.contains(r#""phase":"prepared","reason":"log_unavailable""#);
+        let log = &self.cluster.node(NOTARY).log;
+        until("it ends", async || fs::read_to_string(log).unwrap().lines().any(has_ended)).await;
+    }
+
     /// Runs `blindnotary --json`.
     pub fn run(&self, args: &[&str]) -> Ran {
         self.run_with_input(args, "")
