@@ -11,3 +11,5 @@
 **Test.** `a_post_is_not_sent_through_a_session_that_was_prepared_before_log_time_was_reset`, and `…_before_the_word`.
 
 **What is left.** A notary takes up to a heartbeat to notice the loss. A login that ends within that time still costs a session, though its POST isn't sent. Both tests met that race on a fast build, and now wait until the notary has noticed.
+
+A model that reviewed that change found the tests less strict: they wait for the session's end, and so no longer show that the warning heartbeat alone holds the gate. That, and an expected failure for the race, are still to be written.
