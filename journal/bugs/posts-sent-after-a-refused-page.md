@@ -9,3 +9,5 @@
 **Fix.** It hears of those too, and of a later request that can't be built. The exceptions are a credential that would show and a pick of no row, since `disclose` can make a proof of the whole capture with other choices.
 
 **Test.** `no_further_post_is_sent_once_a_page_was_served_and_refused`.
+
+`an_earlier_error_status_does_not_hide_a_session_that_was_lost` relied on its unrepeatable request always leaving. That now depends on which session is first, so the test asks the bank whether it came. It no longer reaches `check_outcome` on every run.

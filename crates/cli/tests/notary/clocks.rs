@@ -104,8 +104,9 @@ async fn a_post_is_not_sent_through_a_session_that_was_prepared_before_log_time_
         stage.run(&["log", "reset-time", "--dir", "."]).json(0)["reset"] == true
     })
     .await;
-    stage.proved().await;
+    // Until the notary has heard of the reset, it dates new sessions ahead too.
     stage.until_a_session_ends_for_the_log().await;
+    stage.proved().await;
     let request = stage.request().body("a=1").secrets(Secrets::Guessable);
     let proved = client.prove_prepared(prepared, &request, &whole_body()).await.unwrap();
     assert!(is_true(proved.capture.attestation.session.time_ms()) && proved.stats.sessions_lost == 0);
