@@ -10,4 +10,4 @@
 
 **Test.** `no_further_post_is_sent_once_a_page_was_served_and_refused`.
 
-`an_earlier_error_status_does_not_hide_a_session_that_was_lost` relied on its unrepeatable request always leaving. That now depends on which session is first, so the test asks the bank whether it came. It no longer reaches `check_outcome` on every run.
+`an_earlier_error_status_does_not_hide_a_session_that_was_lost` needs its second request to leave, and that once sat prepared until the first page was refused. It was no slowdown. The request hides a customer's id that the borrower gave, which could be a PIN, and such a session runs only when no other does. The test now declares its secrets random, so both run at once.

@@ -52,15 +52,14 @@ fn an_earlier_error_status_does_not_hide_a_session_that_was_lost() {
     let customer = format!("customer={}", stage.login.customer);
     for (repeatable, advice) in [(false, "check_outcome"), (true, "log_in_again")] {
         stage.write_changed_template(|template| {
-            add_query(template, 0, "delay_ms=1000&status=503");
-            add_query(template, 1, "delay_ms=3000&cut=9");
+            // Once the first page is refused, the second request no longer leaves.
+            add_query(template, 0, "delay_ms=8000&status=503");
+            add_query(template, 1, "delay_ms=10000&cut=9");
             template["requests"][1]["repeatable"] = repeatable.into();
         });
-        let ran = stage.prove_template(&["--var", &stage.token_flag(), "--var", &customer]);
-        // A request that can't be repeated no longer leaves once the first page is refused, and then nothing is lost.
-        let has_left =
-            stage.bank.exchanges().iter().any(|it| memchr::memmem::find(&it.request, b"cut=9").is_some());
-        assert_advises(&ran, if repeatable || has_left { advice } else { "retry" });
+        // The customer's id could be a PIN, and a session that hides one runs only when no other does.
+        let flags = ["--var", &stage.token_flag(), "--var", &customer, "--secrets", "random"];
+        assert_advises(&stage.prove_template(&flags), advice);
     }
 }
 

@@ -214,6 +214,36 @@ async fn on_a_weak_link_every_session_is_set_up_before_the_first_post_leaves() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_weak_link_is_seen_though_no_timer_has_fired_since_the_start() {
+    let scene = Scene::new();
+    let once = |number| scene.request(&format!("/page/{number}"), json!({"repeatable": false}));
+    let mut requests = Vec::from_iter((0..7).map(once));
+    requests[1..].iter_mut().for_each(|request| request["json"]["name"] = "{value}".into());
+    scene.write(requests.into(), json!({}), json!({}));
+    let (proving, puppet) = scene.prove_by_puppet("", |_| {});
+    puppet.change(|world| {
+        (world.byte_time, world.timers_from) = (Duration::from_micros(2), Duration::from_secs(14))
+    });
+    let ((tell, told), watcher) = (mpsc::channel(), puppet.clone());
+    scene.site.serve(move |_| {
+        tell.send(watcher.world().now).unwrap();
+        Some((200, page().to_string()))
+    });
+    let ticks = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            puppet.change(|world| world.now += Duration::from_millis(1));
+        }
+    };
+    tokio::select! {
+        proved = puppet.show(proving).finish() => drop(proved.unwrap()),
+        () = ticks => {}
+    }
+    let times = Vec::from_iter(told.try_iter());
+    assert!(times[6] - times[0] < Duration::from_secs(30), "{times:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_further_post_is_sent_for_a_proof_that_has_lost_a_page_or_its_minute() {
     let scene = Scene::new();
     let once = |number| scene.request(&format!("/page/{number}"), json!({"repeatable": false}));

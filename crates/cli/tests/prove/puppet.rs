@@ -24,6 +24,8 @@ const STEP: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub struct World {
     pub now: Duration,
+    /// No timer fires before this time, as in a busy process or a browser's hidden tab.
+    pub timers_from: Duration,
     /// How far the date is behind the true one.
     pub date_lag: Duration,
     /// The connections to notaries, in the order in which they were dialled.
@@ -260,7 +262,7 @@ impl Platform for Puppet {
         let end = self.now() + duration;
         poll_fn(|context| {
             let mut world = self.world();
-            if world.now >= end { Poll::Ready(()) } else { world.wait(context) }
+            if world.now >= end.max(world.timers_from) { Poll::Ready(()) } else { world.wait(context) }
         })
         .await;
     }

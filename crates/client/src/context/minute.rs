@@ -15,7 +15,7 @@ use blindnotary_transport::{Platform, platform::meter::Meter};
 use futures::{Stream, StreamExt, future::ready, stream};
 use parking_lot::Mutex;
 
-use super::{Context, DOWNLOAD};
+use super::Context;
 
 /// The most of the minute that set-ups may take. The rest is for handshakes and for the server.
 const FOR_SET_UPS: Duration = Duration::from_secs(20);
@@ -23,6 +23,10 @@ const FOR_SET_UPS: Duration = Duration::from_secs(20);
 const STALLED: Duration = Duration::from_secs(10);
 /// How often the link is looked at.
 const LOOK: Duration = Duration::from_millis(250);
+/// The bytes in one look that show a link to be in use: half of what the slowest link that a notary serves brings.
+const IN_USE: u64 = 4 << 10;
+/// The most idle time that one look counts. Any more was a pause of this process, in which nothing was read.
+const LATE_LOOK: Duration = Duration::from_secs(1);
 
 /// What one fetch has downloaded.
 #[derive(Default)]
@@ -46,7 +50,7 @@ impl Default for Progress {
 }
 
 impl Download {
-    /// The fetch has a new session.
+    /// The fetch has a new session, or has lost its last and needs a whole one again.
     pub fn begins(&self) {
         *self.progress.lock() = Progress::Since(self.meter.totals().1);
     }
@@ -96,15 +100,17 @@ impl Minute {
 
     /// Measures the link until the first page is let through. Any number of the proof's fetches may do so at once.
     pub async fn measure<P: Platform>(&self, context: &Context<P>) {
-        while self.0.lock().look(context.platform.now(), context.meter.totals().1) {
+        while self.0.lock().look(context) {
             self.0.wake();
             context.platform.sleep(LOOK).await;
         }
     }
 
     /// Whether the fetch with this `download` may get its page now. If not, the others are hastened.
-    pub fn admits(&self, download: &Arc<Download>, plan: Plan) -> bool {
+    pub fn admits<P: Platform>(&self, context: &Context<P>, download: &Arc<Download>, plan: Plan) -> bool {
         let mut state = self.0.lock();
+        // A whole set-up can come between two turns of a timer, and a link that was never looked at seems fast.
+        state.look(context);
         if !state.is_hastened {
             state.idle = Duration::ZERO;
         }
@@ -151,19 +157,25 @@ impl Minute {
 }
 
 impl State {
-    /// Takes in that so many bytes have come by `now`. Returns whether that still matters.
-    fn look(&mut self, now: Duration, bytes: u64) -> bool {
+    /// Takes in the bytes that have come by now. Returns whether that still matters.
+    fn look<P: Platform>(&mut self, context: &Context<P>) -> bool {
+        // In this order, a pause between the two makes the link seem slower, and never faster.
+        let bytes = context.meter.totals().1;
+        self.note(context.platform.now(), bytes);
+        !self.has_begun
+    }
+
+    fn note(&mut self, now: Duration, bytes: u64) {
         let (then, before) = *self.looked.get_or_insert((now, bytes));
         if now - then >= LOOK {
             self.looked = Some((now, bytes));
-            if bytes - before < DOWNLOAD {
-                self.idle += now - then;
+            if bytes - before < IN_USE {
+                self.idle += LATE_LOOK.min(now - then);
             } else {
                 (self.busy, self.idle) =
                     ((self.busy.0 + (now - then), self.busy.1 + (bytes - before)), Duration::ZERO);
             }
         }
-        !self.has_begun
     }
 
     /// The other sessions are taken to be as large as this one.
@@ -173,5 +185,25 @@ impl State {
         let forecast = self.busy.0.mul_f64(left as f64 / self.busy.1.max(1) as f64);
         self.has_begun |= forecast <= FOR_SET_UPS || self.idle >= STALLED;
         self.has_begun
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_slowest_link_is_not_taken_for_an_idle_one_nor_a_pause_for_a_stall() {
+        let (own, other) = (Arc::<Download>::default(), Arc::<Download>::default());
+        let mut state = State { downloads: vec![Arc::downgrade(&other)], ..State::default() };
+        let plan = Plan::cold(Default::default(), 512).unwrap();
+        for look in 0..=80 {
+            state.note(LOOK * look, u64::from(look) * (8 << 10));
+        }
+        assert!(!state.admits(&own, plan));
+        for (looks, is_stalled) in [(200..201, false), (201..240, true)] {
+            looks.for_each(|look| state.note(LOOK * look, 80 * (8 << 10)));
+            assert_eq!(state.admits(&own, plan), is_stalled);
+        }
     }
 }

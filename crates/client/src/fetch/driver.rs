@@ -216,6 +216,9 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
                 self.greeted.remove(&link);
                 self.chosen.remove(&link);
                 self.sessions.remove(&link);
+                if self.sessions.is_empty() {
+                    self.fleet.download.begins();
+                }
             }
             Action::Report(notice) => self.report(notice),
             Action::Finish(outcome) => return Some(outcome),

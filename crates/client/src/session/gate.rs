@@ -72,7 +72,7 @@ impl<P: Platform> Admitted<P> {
 impl<'a, P: Platform> Session<'a, P> {
     /// Whether a page that was fetched now would leave the proof's other sessions time for theirs.
     pub(super) fn fits_minute(&self, plan: Plan) -> bool {
-        self.order.minute.is_none_or(|(minute, _)| minute.admits(&self.fleet.download, plan))
+        self.order.minute.is_none_or(|(minute, _)| minute.admits(self.context, &self.fleet.download, plan))
     }
 
     /// Completes this session's set-up, and waits for the others'.
