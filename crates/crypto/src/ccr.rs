@@ -6,22 +6,15 @@ use crate::{Aes, Gf128};
 /// takes the halves (low, high) to (high, low ^ high) (Guo, Katz, Wang and Yu, 2020).
 ///
 /// It costs half as much as [`crate::Tccr`], but has no tweak: no two inputs under one key may be equal.
+/// [`Lanes::hash_rows`](crate::Lanes::hash_rows) computes it.
 pub struct Ccr(pub(crate) Aes);
 
 /// Nodes that grow side by side.
-pub(crate) type Row = [Gf128; 16];
+pub type Row = [Gf128; 16];
 
 impl Ccr {
     /// The hash whose permutation is AES under `key`.
     pub fn new(key: Gf128) -> Self {
         Self(Aes::new(key))
-    }
-
-    /// Grows trees by a level. Sets each of `rights` to the hash of its counterpart in `lefts`, and adds it to
-    /// that. Returns the sum of the rows of `rights`. Panics if the lengths differ.
-    #[inline]
-    pub fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
-        assert_eq!(lefts.len(), rights.len());
-        self.0.branch(lefts, rights)
     }
 }

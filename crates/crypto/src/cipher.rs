@@ -3,7 +3,6 @@
 use zeroize::Zeroize;
 
 use crate::Gf128;
-use crate::ccr::Row;
 use crate::kernel::portable::Cipher;
 use crate::kernel::{Hardware, Level, RoundKeys};
 
@@ -65,18 +64,15 @@ impl Aes {
         for (blocks, tweaks) in blocks.chunks_mut(FEW).zip(tweaks.chunks(FEW)) {
             let scratch = &mut [Gf128::ZERO; FEW][..tweaks.len()];
             scratch.copy_from_slice(tweaks);
-            match &self.0 {
-                Schedule::Portable(cipher) => cipher.hash_with(blocks, scratch),
-                Schedule::Hardware(..) => unreachable!("portable lanes come with portable schedules"),
-            }
+            self.portable().hash_with(blocks, scratch);
         }
     }
 
-    #[inline]
-    pub(crate) fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
+    /// The schedule that portable lanes use.
+    pub(crate) fn portable(&self) -> &Cipher {
         match &self.0 {
-            Schedule::Hardware(hardware, keys) => hardware.branch(keys, lefts, rights),
-            Schedule::Portable(cipher) => cipher.branch(lefts, rights),
+            Schedule::Portable(cipher) => cipher,
+            Schedule::Hardware(..) => unreachable!("portable lanes come with portable schedules"),
         }
     }
 

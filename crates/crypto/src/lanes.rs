@@ -2,7 +2,7 @@
 
 use std::ops::{BitAnd, BitXor};
 
-use crate::Gf128;
+use crate::{Ccr, Gf128, Row};
 
 /// The public key of the hash that [`Lanes::hash`] computes, in the forms that the kernels take.
 pub trait HashKey {
@@ -63,6 +63,10 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
 
     /// Replaces each block with its hash under its tweak. The `N` registers of an item run side by side.
     fn hash<const N: usize>(hash: &impl HashKey, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]);
+
+    /// Calls `each` with every row's number, the row, and its hashes. Those stay in registers if `each` is
+    /// `#[inline(always)]`, and reads them by [`Self::load`].
+    fn hash_rows(hash: &Ccr, rows: &mut [Row], each: impl FnMut(usize, &mut Row, &Row));
 
     /// The unreduced product.
     fn times(self, other: Self) -> Self::Product;

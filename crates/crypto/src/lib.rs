@@ -23,11 +23,11 @@ mod tccr;
 mod transpose;
 mod triples;
 
-pub use ccr::Ccr;
+pub use ccr::{Ccr, Row};
 pub use cipher::Aes;
 pub use dispatch::{portably, vectorized, widened};
 pub use gf128::{Gf128, lift, xor_into};
-pub use kernel::{prefetch, prefetch_after, prefetch_far};
+pub use kernel::{prefetch, prefetch_after, prefetch_far, prefetch_lines};
 pub use keystreams::Keystreams;
 pub use lanes::{HashKey, Lanes, Vectorized};
 pub use planes::Planes;

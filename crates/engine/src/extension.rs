@@ -1,6 +1,6 @@
 //! Makes supplies of committed bits: base OTs, an OT extension each way, and silent OT on top of each.
 
-use blindnotary_crypto::{Gf128, Secret};
+use blindnotary_crypto::Gf128;
 use blindnotary_mpc::ot::{self, Batch, Direction, Holder, HolderSetup, Keeper, KeeperSetup, silent};
 use blindnotary_mpc::{Error, Link};
 
@@ -164,11 +164,13 @@ impl Extension {
         let parcel = channel.reserve();
         channel.send_parcel(link, parcel, &trees).await?;
         let bits = silent::bits(&base.bits);
-        let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &channel.recv(link, due).await?)?;
-        channel.send(&holder.challenge());
+        let trees = channel.recv(link, due).await?;
+        let challenger = silent::Challenger::new(&base.hash, &base.bits, base.macs, &trees)?;
+        drop(trees);
+        channel.send(&challenger.challenge());
         channel.flush(link).await?;
-        let mut macs = vec![Secret::default(); own_batches.min(KEPT_BATCHES)];
-        let expected = holder.expect(&mut macs);
+        let mut macs = vec![Vec::new(); own_batches.min(KEPT_BATCHES)];
+        let (holder, expected) = challenger.expect(&mut macs);
         theirs.fill_if_shared();
         let response = (channel.expect(silent::RESPONSE_LEN), expected);
         let own = OwnBits::challenged(Shelf::new(own_len, macs), bits, holder, response);

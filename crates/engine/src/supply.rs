@@ -4,7 +4,7 @@ use std::iter::Sum;
 use std::ops::{Add, Range};
 
 use blindnotary_crypto::Gf128;
-use blindnotary_mpc::ot::silent::{self, BATCH};
+use blindnotary_mpc::ot::silent::{self, BATCH, RUN, Tags};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_zk::parallel;
 
@@ -110,15 +110,16 @@ impl Voucher {
         self.0.start / BATCH..self.0.end.div_ceil(BATCH)
     }
 
+    fn read(self, keeper: &silent::Keeper, mut each: impl FnMut(&[Gf128])) {
+        for batch in self.batches() {
+            let wanted = of_batch(&self.0, batch);
+            keeper.keys(batch, wanted.clone(), &mut |first, run| each(within(run, first, &wanted)));
+        }
+    }
+
     fn keys(self, keeper: &silent::Keeper) -> Secret<Gf128> {
         let mut keys = Secret::new(Vec::with_capacity(self.0.len()));
-        for batch in self.batches() {
-            let mut first = batch * BATCH;
-            keeper.keys(batch, BATCH.min(self.0.end - first), |run| {
-                keys.extend_from_slice(within(run, first, &self.0));
-                first += run.len();
-            });
-        }
+        self.read(keeper, |run| keys.extend_from_slice(run));
         keys
     }
 }
@@ -154,8 +155,8 @@ pub(super) struct Shelf {
     batches: Vec<Remainder>,
 }
 
-/// The positions whose MACs or keys are kept, and freed, together.
-const PIECE: usize = BATCH / 16;
+/// Makes the runs of a batch that have some positions.
+type Make<'a> = &'a (dyn Fn(usize, Range<usize>, &mut dyn FnMut(usize, &mut Tags)) + Sync);
 
 struct Remainder {
     pieces: Vec<Piece>,
@@ -163,11 +164,18 @@ struct Remainder {
     is_made: bool,
 }
 
+/// A run, whose MACs or keys are kept, and freed, together.
 struct Piece {
     /// Within the batch.
     positions: Range<usize>,
     unread: usize,
-    tags: Secret<Gf128>,
+    tags: Tags,
+}
+
+/// Those of the `positions` that a batch has, counted from its start.
+fn of_batch(positions: &Range<usize>, batch: usize) -> Range<usize> {
+    let [start, end] = [positions.start, positions.end].map(|at| at.saturating_sub(batch * BATCH).min(BATCH));
+    start..end
 }
 
 /// Those of `tags`, which start at position `first`, that are at these positions.
@@ -178,20 +186,19 @@ fn within<'a>(tags: &'a [Gf128], first: usize, positions: &Range<usize>) -> &'a 
 
 impl Shelf {
     /// `made` has the first batches' MACs or keys, if they exist already.
-    pub fn new([in_turn, aside]: [usize; 2], made: Vec<Secret<Gf128>>) -> Self {
+    pub fn new([in_turn, aside]: [usize; 2], made: Vec<Vec<Tags>>) -> Self {
         let bits = if aside == 0 { in_turn } else { (in_turn + aside).next_multiple_of(BATCH) };
         let mut made = made.into_iter();
         let remainder = |start: usize| {
             let len = BATCH.min(bits - start);
-            let pieces = (0..len).step_by(PIECE).map(|first| {
-                let positions = first..len.min(first + PIECE);
-                Piece { unread: positions.len(), positions, tags: Secret::default() }
+            let runs = made.next();
+            let is_made = runs.is_some();
+            let mut runs = runs.into_iter().flatten();
+            let pieces = (0..len).step_by(RUN).map(|first| {
+                let positions = first..len.min(first + RUN);
+                Piece { unread: positions.len(), positions, tags: runs.next().unwrap_or_default() }
             });
-            let mut remainder = Remainder { pieces: pieces.collect(), is_made: false };
-            if let Some(tags) = made.next() {
-                remainder.make(&(0..0), |_, each| each(&tags), |_| ());
-            }
-            remainder
+            Remainder { pieces: pieces.collect(), is_made }
         };
         let batches = (0..bits).step_by(BATCH).map(remainder).collect();
         let mut shelf = Self { free: 0..in_turn, aside: bits - aside..bits, batches };
@@ -226,7 +233,7 @@ impl Shelf {
                 let [start, end] = [piece.positions.start, piece.positions.end].map(|at| batch * BATCH + at);
                 piece.unread -= end.min(positions.end).saturating_sub(start.max(positions.start));
                 if piece.unread == 0 {
-                    piece.tags = Secret::default();
+                    piece.tags = Tags::default();
                 }
             }
         }
@@ -236,47 +243,38 @@ impl Shelf {
     pub fn clear(&mut self) {
         for batch in &mut self.batches {
             batch.is_made = false;
-            batch.pieces.iter_mut().for_each(|piece| piece.tags = Secret::default());
+            batch.pieces.iter_mut().for_each(|piece| piece.tags = Tags::default());
         }
     }
 
     /// Makes all that is unread of the batches that have these positions.
-    fn fill(
-        &mut self,
-        positions: Range<usize>,
-        make: impl Fn(usize, usize, &mut dyn FnMut(&[Gf128])) + Sync,
-    ) {
+    fn fill(&mut self, positions: Range<usize>, make: Make<'_>) {
         let wanted = self.batches.iter_mut().enumerate().filter(|(batch, remainder)| {
             let is_wanted = (positions.start / BATCH..positions.end.div_ceil(BATCH)).contains(batch);
             is_wanted && !remainder.is_made && remainder.pieces.iter().any(|piece| piece.unread > 0)
         });
         parallel::map_in_browser(wanted.collect(), |(batch, remainder)| {
-            remainder.make(&(0..0), |count, each| make(batch, count, each), |_| ());
+            remainder.make(batch, &(0..0), make, &mut |_| ());
         });
     }
 
-    fn read(
-        &mut self,
-        Lot(mut positions): Lot,
-        make: impl Fn(usize, usize, &mut dyn FnMut(&[Gf128])),
-        mut each: impl FnMut(&[Gf128]),
-    ) {
+    fn read(&mut self, Lot(mut positions): Lot, make: Make<'_>, each: &mut dyn FnMut(&[Gf128])) {
         while !positions.is_empty() {
             let batch = positions.start / BATCH;
-            let wanted = positions.start % BATCH..BATCH.min(positions.end - batch * BATCH);
+            let wanted = of_batch(&positions, batch);
             positions.start += wanted.len();
             let remainder = &mut self.batches[batch];
-            for piece in &mut remainder.pieces[wanted.start / PIECE..wanted.end.div_ceil(PIECE)] {
+            for piece in &mut remainder.pieces[wanted.start / RUN..wanted.end.div_ceil(RUN)] {
                 piece.unread -= wanted.end.min(piece.positions.end) - wanted.start.max(piece.positions.start);
                 if remainder.is_made {
                     each(within(&piece.tags, piece.positions.start, &wanted));
                 }
                 if piece.unread == 0 {
-                    piece.tags = Secret::default();
+                    piece.tags = Tags::default();
                 }
             }
             if !remainder.is_made {
-                remainder.make(&wanted, |count, each| make(batch, count, each), &mut each);
+                remainder.make(batch, &wanted, make, each);
             }
         }
     }
@@ -284,26 +282,17 @@ impl Shelf {
 
 impl Remainder {
     /// Passes on the `wanted` positions of what `make` gives, and keeps the pieces that have any unread.
-    fn make(
-        &mut self,
-        wanted: &Range<usize>,
-        make: impl FnOnce(usize, &mut dyn FnMut(&[Gf128])),
-        mut each: impl FnMut(&[Gf128]),
-    ) {
+    fn make(&mut self, batch: usize, wanted: &Range<usize>, make: Make<'_>, each: &mut dyn FnMut(&[Gf128])) {
         self.is_made = true;
-        let mut kept: Vec<&mut Piece> = self.pieces.iter_mut().filter(|piece| piece.unread > 0).collect();
-        let mut first = 0;
-        make(kept.last().map_or(0, |piece| piece.positions.end).max(wanted.end), &mut |run| {
+        let unread = self.pieces.iter().filter(|piece| piece.unread > 0).map(|piece| piece.positions.clone());
+        let needed = unread.chain((!wanted.is_empty()).then(|| wanted.clone()));
+        let Some(needed) = needed.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) else { return };
+        make(batch, needed, &mut |first, run| {
             each(within(run, first, wanted));
-            for Piece { positions, tags, .. } in &mut kept {
-                // Not before it is needed, so that it can take what the making has freed.
-                if let new @ [_, ..] = within(run, first, positions) {
-                    let room = positions.len() - tags.len();
-                    tags.reserve_exact(room);
-                    tags.extend_from_slice(new);
-                }
+            let piece = &mut self.pieces[first / RUN];
+            if piece.unread > 0 {
+                piece.tags = std::mem::take(run);
             }
-            first += run.len();
         });
     }
 }
@@ -353,9 +342,9 @@ impl OwnBits {
 
     /// Passes on a lot's MACs, which may be unchecked. The caller must [confirm](Self::confirm) them before it sends
     /// or decides anything that depends on them.
-    pub fn read_ahead(&mut self, lot: Lot, each: impl FnMut(&[Gf128])) {
+    pub fn read_ahead(&mut self, lot: Lot, mut each: impl FnMut(&[Gf128])) {
         let holder = self.holder.as_ref().expect("the notary has answered");
-        self.shelf.read(lot, |batch, count, each| holder.macs(batch, count, each), each);
+        self.shelf.read(lot, &|batch, wanted, each| holder.macs(batch, wanted, each), &mut each);
     }
 
     /// Passes on a lot's MACs, in runs of whole bytes.
@@ -407,14 +396,14 @@ impl TheirBits {
     }
 
     /// Passes on a lot's keys, in runs of whole bytes.
-    pub fn read(&mut self, lot: Lot, each: impl FnMut(&[Gf128])) {
-        self.shelf.read(lot, |batch, count, each| self.keeper.keys(batch, count, each), each);
+    pub fn read(&mut self, lot: Lot, mut each: impl FnMut(&[Gf128])) {
+        self.shelf.read(lot, &|batch, wanted, each| self.keeper.keys(batch, wanted, each), &mut each);
     }
 
     /// Makes all keys now if threads can share that, which is then quicker than a batch at a time.
     pub fn fill_if_shared(&mut self) {
         if parallel::is_shared_in_browser() {
-            self.shelf.fill(0..usize::MAX, |batch, count, each| self.keeper.keys(batch, count, each));
+            self.shelf.fill(0..usize::MAX, &|batch, wanted, each| self.keeper.keys(batch, wanted, each));
         }
     }
 
@@ -489,8 +478,8 @@ impl Supply {
 
     fn fill_within(&mut self, [own, theirs]: [Range<usize>; 2]) {
         let holder = self.own.holder.as_ref().expect("a borrower has its holder");
-        self.own.shelf.fill(own, |batch, count, each| holder.macs(batch, count, each));
-        self.theirs.shelf.fill(theirs, |batch, count, each| self.theirs.keeper.keys(batch, count, each));
+        self.own.shelf.fill(own, &|batch, wanted, each| holder.macs(batch, wanted, each));
+        self.theirs.shelf.fill(theirs, &|batch, wanted, each| self.theirs.keeper.keys(batch, wanted, each));
     }
 
     /// For the notary: responds to the check of its trees. The challenge is the borrower's next message, so this
@@ -512,11 +501,12 @@ impl Supply {
         match *unanswered {
             Unanswered::Notary { base, trees, challenge, response, .. } => {
                 let trees = channel.collect(link, trees).await?;
-                let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &trees)?;
-                channel.send_parcel(link, challenge, &holder.challenge()).await?;
+                let challenger = silent::Challenger::new(&base.hash, &base.bits, base.macs, &trees)?;
+                channel.send_parcel(link, challenge, &challenger.challenge()).await?;
                 channel.end_flight(link).await?;
-                self.own.unchecked = Some((response, holder.expect(&mut [])));
-                self.own.shelf.fill(0..1, |batch, count, each| holder.macs(batch, count, each));
+                let (holder, expected) = challenger.expect(&mut []);
+                self.own.unchecked = Some((response, expected));
+                self.own.shelf.fill(0..1, &|batch, wanted, each| holder.macs(batch, wanted, each));
                 self.own.holder = Some(holder);
                 Ok(())
             }
@@ -560,10 +550,12 @@ mod tests {
     /// Each position's tag is its number. A tag that served twice would be a mask that served twice.
     #[test]
     fn lots_get_their_own_positions_in_any_order_and_leave_nothing_behind() {
-        let make = |batch: usize, count: usize, each: &mut dyn FnMut(&[Gf128])| {
-            let tags: Vec<Gf128> =
-                (0..count.next_multiple_of(1024)).map(|i| Gf128((batch * BATCH + i) as u128)).collect();
-            tags.chunks(1024).for_each(each);
+        let make: Make<'_> = &|batch, wanted, each| {
+            for first in (wanted.start - wanted.start % RUN..wanted.end).step_by(RUN) {
+                let mut run = Tags::new(RUN.min(BATCH - first));
+                run.iter_mut().zip(batch * BATCH + first..).for_each(|(tag, at)| *tag = Gf128(at as u128));
+                each(first, &mut run);
+            }
         };
         for (order, clears) in [([0, 1, 2, 3], false), ([3, 1, 0, 2], false), ([1, 3, 2, 0], true)] {
             let mut shelf = Shelf::new([2 * BATCH + 800, 0], Vec::new());
@@ -571,7 +563,7 @@ mod tests {
             let mut lots = lots.map(Some);
             let mut read = [const { Vec::new() }; 4];
             for lot in order {
-                shelf.read(lots[lot].take().unwrap(), make, |run| read[lot].extend_from_slice(run));
+                shelf.read(lots[lot].take().unwrap(), make, &mut |run| read[lot].extend_from_slice(run));
                 if clears {
                     shelf.clear();
                 } else if lot == 1 {
@@ -579,9 +571,7 @@ mod tests {
                 }
             }
             assert!(read.concat().into_iter().eq((0..2 * BATCH as u128 + 800).map(Gf128)));
-            assert!(
-                shelf.batches.iter().flat_map(|batch| &batch.pieces).all(|piece| piece.tags.capacity() == 0)
-            );
+            assert!(shelf.batches.iter().flat_map(|batch| &batch.pieces).all(|piece| piece.tags.is_empty()));
         }
     }
 }

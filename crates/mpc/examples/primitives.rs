@@ -84,17 +84,20 @@ fn correlated_ot() -> Result<(), Error> {
 }
 
 fn silent_ot(prg: &mut Prg) -> Result<(), Error> {
-    use ot::silent::{BATCH, Holder, Keeper, base_count};
+    use ot::silent::{BATCH, Challenger, Keeper, base_count};
     let delta = prg.block();
     let tags = Secret::new(prg.blocks(base_count(4)));
     let grow = || Keeper::new(&CONTEXT, delta, tags.clone());
     let (keeper, _, trees) = grow();
     let bits = vec![0; tags.len() / 8];
-    let holder = Holder::new(&CONTEXT, &bits, tags.clone(), &trees)?;
+    let challenger = || Challenger::new(&CONTEXT, &bits, tags.clone(), &trees);
+    let (holder, _) = challenger()?.expect(&mut []);
     repeat("silent OT, keeper's trees and check, per OT", 4 * BATCH, grow);
-    repeat("silent OT, holder's trees and check, per OT", 4 * BATCH, || holder.expect(&mut []));
-    repeat("silent OT, keys, per OT", BATCH, || keeper.keys(0, BATCH, |run| _ = black_box(run)));
-    repeat("silent OT, MACs, per OT", BATCH, || holder.macs(0, BATCH, |run| _ = black_box(run)));
+    time("silent OT, holder's trees and check, per OT", 4 * BATCH, challenger, |new| {
+        Some(new.ok()?.expect(&mut []))
+    });
+    repeat("silent OT, keys, per OT", BATCH, || keeper.keys(0, 0..BATCH, &mut |_, run| _ = black_box(run)));
+    repeat("silent OT, MACs, per OT", BATCH, || holder.macs(0, 0..BATCH, &mut |_, run| _ = black_box(run)));
     repeat("silent OT, bits, per OT", 4 * BATCH, || ot::silent::bits(&bits));
     Ok(())
 }

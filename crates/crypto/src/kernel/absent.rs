@@ -1,7 +1,6 @@
 //! Stands in for the vector kernels on processors that have none.
 
 use super::RoundKeys;
-use crate::ccr::Row;
 use crate::{Gf128, Run, Vectorized};
 
 /// Has no values, so none of its methods can be called.
@@ -38,7 +37,6 @@ impl Hardware {
         encrypt_n<N>(&RoundKeys, &mut [Gf128; N]);
         keystream(&RoundKeys, u128, &mut [Gf128]);
         tweaked_hash(&RoundKeys, u128, &[Gf128], Gf128, &mut [Gf128]);
-        branch(&RoundKeys, &mut [Row], &mut [Row]) -> Row;
         running_sums(&[RoundKeys], u128, &mut [Run]);
     }
 }

@@ -93,8 +93,14 @@ pub fn prefetch<T>(item: &T) {
 /// hint, and changes no result.
 #[inline(always)]
 pub fn prefetch_far<T>(items: &[T]) {
-    for line in 0..size_of_val(items).div_ceil(64) {
-        hardware::prefetch::<false>(items.as_ptr().cast::<Gf128>().wrapping_add(4 * line));
+    prefetch_lines(items.as_ptr(), size_of_val(items).div_ceil(64));
+}
+
+/// [`prefetch_far`] for so many lines of 64 bytes from any address, whether or not it has been written or allocated.
+#[inline(always)]
+pub fn prefetch_lines<T>(first: *const T, lines: usize) {
+    for line in 0..lines {
+        hardware::prefetch::<false>(first.cast::<Gf128>().wrapping_add(4 * line));
     }
 }
 

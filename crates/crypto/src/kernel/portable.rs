@@ -12,8 +12,7 @@ use zeroize::Zeroizing;
 
 use super::combed::Unreduced;
 use super::{permuted, sliced};
-use crate::ccr::Row;
-use crate::{Gf128, HashKey, Lanes, Planes, Run, Vectorized, xor_into};
+use crate::{Ccr, Gf128, HashKey, Lanes, Planes, Row, Run, Vectorized, wipe_slice, xor_into};
 
 /// Blocks handed to the cipher at a time.
 const RUN: usize = sliced::LANES;
@@ -123,6 +122,19 @@ impl Lanes for Lane {
         let blocks = blocks.as_flattened_mut();
         let tweaks = tweaks.as_flattened();
         hash.hash_under(bytemuck::cast_slice_mut(blocks), bytemuck::cast_slice(tweaks));
+    }
+
+    #[inline(always)]
+    fn hash_rows(hash: &Ccr, rows: &mut [Row], mut each: impl FnMut(usize, &mut Row, &Row)) {
+        let mut room = [Row::default(); RUN / 16];
+        for (run, rows) in rows.chunks_mut(RUN / 16).enumerate() {
+            let hashes = &mut room[..rows.len()];
+            hash.0.portable().untweaked_hash(rows.as_flattened(), hashes.as_flattened_mut());
+            for (number, (row, hashes)) in (run * RUN / 16..).zip(rows.iter_mut().zip(hashes)) {
+                each(number, row, hashes);
+            }
+        }
+        wipe_slice(&mut room);
     }
 
     #[inline(never)]
@@ -283,25 +295,18 @@ impl Cipher {
         xor_into(blocks, tweaks);
     }
 
-    pub(crate) fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
-        let zero = Lane::splat(Gf128::ZERO);
-        let mix = |block: Lane| block.highs(block) ^ zero.lows(block);
-        let mut sums = [zero; 16];
-        let [lefts, rights] = [lefts, rights].map(bytemuck::cast_slice_mut::<_, [Lane; 16]>);
-        for (lefts, rights) in lefts.chunks_mut(RUN / 16).zip(rights.chunks_mut(RUN / 16)) {
-            for (right, &left) in rights.as_flattened_mut().iter_mut().zip(lefts.as_flattened()) {
-                *right = mix(left);
-            }
-            self.encrypt(bytemuck::cast_slice_mut(rights));
-            for (lefts, rights) in lefts.iter_mut().zip(rights) {
-                for ((left, right), sum) in lefts.iter_mut().zip(rights).zip(&mut sums) {
-                    *right = *right ^ mix(*left);
-                    *left = *left ^ *right;
-                    *sum = *sum ^ *right;
-                }
-            }
-        }
-        cast(sums)
+    /// The [`Ccr`] of each block.
+    #[inline(never)]
+    fn untweaked_hash(&self, blocks: &[Gf128], out: &mut [Gf128]) {
+        let mix = |block: Gf128| {
+            let block = Lane::splat(block);
+            block.highs(block) ^ Lane::splat(Gf128::ZERO).lows(block)
+        };
+        out.iter_mut().zip(blocks).for_each(|(out, &block)| *out = mix(block).element());
+        self.encrypt(out);
+        out.iter_mut()
+            .zip(blocks)
+            .for_each(|(out, &block)| *out = (Lane::splat(*out) ^ mix(block)).element());
     }
 
     pub(crate) fn tweaked_hash(&self, first: u128, blocks: &[Gf128], offset: Gf128, out: &mut [Gf128]) {

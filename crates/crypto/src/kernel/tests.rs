@@ -1,7 +1,7 @@
 //! Every level that this processor has, against the definitions, at lengths that reach each tail loop.
 
 use super::Level;
-use crate::{Aes, Ccr, Gf128, Keystreams, Lanes, Prg, RUN, RUN_STRIDE, Run, Tccr, Vectorized};
+use crate::{Aes, Ccr, Gf128, Keystreams, Lanes, Prg, RUN, RUN_STRIDE, Row, Run, Tccr, Vectorized};
 
 const LENGTHS: [usize; 10] = [0, 1, 3, 4, 7, 8, 31, 32, 39, 135];
 
@@ -175,17 +175,29 @@ fn keystreams_and_hashes_count_across_carries() {
     });
 }
 
+/// Moves each row's hashes to its place in the second slice, and clears the row.
+struct HashRows<'a>(Ccr, &'a mut [Row], &'a mut [Row]);
+
+impl Vectorized for HashRows<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        L::hash_rows(&self.0, self.1, |number, row, hashes| {
+            (*row, self.2[number]) = (Row::default(), *hashes)
+        });
+    }
+}
+
 #[test]
 fn hashes_without_a_tweak() {
     each_level_and_length(|level, len, prg| {
         let key = prg.block();
         let inputs = prg.blocks(16 * len);
-        let mut lefts = inputs.clone();
+        let mut rows = inputs.clone();
         let mut hashes = inputs.clone();
-        let mut sums = Ccr(Aes::at(level, key)).branch(lefts.as_chunks_mut().0, hashes.as_chunks_mut().0);
-        hashes.chunks(16).for_each(|row| crate::xor_into(&mut sums, row));
-        crate::xor_into(&mut lefts, &hashes);
-        assert!(sums == [Gf128::ZERO; 16] && lefts == inputs, "{level:?}");
+        level.run(HashRows(Ccr(Aes::at(level, key)), rows.as_chunks_mut().0, hashes.as_chunks_mut().0));
+        assert!(rows.iter().all(|&block| block == Gf128::ZERO), "{level:?}");
         for (input, hash) in inputs.into_iter().zip(hashes) {
             let [low, high]: [u64; 2] = bytemuck::cast(input);
             let mixed: Gf128 = bytemuck::cast([high, low ^ high]);

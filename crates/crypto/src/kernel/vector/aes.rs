@@ -127,24 +127,22 @@ pub(super) unsafe fn tweaked_hash<V: Vector>(
 }
 
 #[inline(always)]
-pub(super) unsafe fn branch<V: Vector>(keys: &RoundKeys, lefts: &mut [Row], rights: &mut [Row]) -> Row {
-    #[inline(always)]
-    unsafe fn run<V: Vector, const N: usize>(keys: &RoundKeys, lefts: &mut [Row], rights: &mut [Row]) -> Row {
-        let mut sums = Row::default();
-        for (left, right) in lefts.iter_mut().zip(rights) {
-            for at in (0..sums.len()).step_by(N * V::LANES) {
-                let mut mixed = load::<V, N>(&left[at..]);
-                for block in &mut mixed {
-                    *block = block.highs(*block).xor(V::zeroed().lows(*block));
-                }
-                let hashes = xor(encrypt(keys, mixed), mixed);
-                store(hashes, &mut right[at..]);
-                store(xor(load(&left[at..]), hashes), &mut left[at..]);
-                store(xor(load(&sums[at..]), hashes), &mut sums[at..]);
+pub(super) unsafe fn hash_rows<V: Vector, const N: usize>(
+    keys: &RoundKeys,
+    rows: &mut [Row],
+    mut each: impl FnMut(usize, &mut Row, &Row),
+) {
+    // No store can reach this copy, so its keys are spread over the lanes only once.
+    let keys = *keys;
+    for (number, row) in rows.iter_mut().enumerate() {
+        let mut hashes = Row::default();
+        for at in (0..row.len()).step_by(N * V::LANES) {
+            let mut mixed = load::<V, N>(&row[at..]);
+            for block in &mut mixed {
+                *block = block.highs(*block).xor(V::zeroed().lows(*block));
             }
+            store(xor(encrypt(&keys, mixed), mixed), &mut hashes[at..]);
         }
-        sums
+        each(number, row, &hashes);
     }
-    // A row is four of the widest registers. With two rows in flight, the inputs would wait in memory.
-    if V::LANES == 4 { run::<V, 4>(keys, lefts, rights) } else { run::<V, DEPTH>(keys, lefts, rights) }
 }

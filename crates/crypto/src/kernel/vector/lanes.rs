@@ -5,7 +5,7 @@ use std::ops::{BitAnd, BitXor};
 use super::aes;
 use super::field::{reduce, terms};
 use super::register::Vector;
-use crate::{Gf128, HashKey, Lanes, Vectorized};
+use crate::{Ccr, Gf128, HashKey, Lanes, Row, Vectorized};
 
 /// Can't be named outside this file, so code meets it only inside [`run`].
 #[derive(Clone, Copy)]
@@ -138,6 +138,17 @@ impl<V: Vector> Lanes for Register<V> {
             for (block, hash) in blocks.iter_mut().zip(detected!(aes::hash(keys, inputs, numbers))) {
                 block.0 = hash;
             }
+        }
+    }
+
+    #[inline(always)]
+    fn hash_rows(hash: &Ccr, rows: &mut [Row], each: impl FnMut(usize, &mut Row, &Row)) {
+        let keys = hash.0.round_keys().expect("a processor with these registers has AES instructions");
+        // With more of the wide registers in flight, the inputs would wait in memory.
+        if V::LANES == 1 {
+            detected!(aes::hash_rows::<V, { aes::DEPTH }>(keys, rows, each))
+        } else {
+            detected!(aes::hash_rows::<V, 4>(keys, rows, each))
         }
     }
 

@@ -18,7 +18,6 @@ mod transpose;
 
 pub(crate) use self::arch::prefetch;
 use super::RoundKeys;
-use crate::ccr::Row;
 use crate::{Gf128, Run, Vectorized};
 
 /// A register width whose instructions were detected.
@@ -65,7 +64,6 @@ impl Hardware {
         transpose::transpose(rows: &[Gf128], columns: &mut [Gf128]) -> ();
         aes::keystream(keys: &RoundKeys, first: u128, out: &mut [Gf128]) -> ();
         aes::tweaked_hash(keys: &RoundKeys, first: u128, blocks: &[Gf128], offset: Gf128, out: &mut [Gf128]) -> ();
-        aes::branch(keys: &RoundKeys, lefts: &mut [Row], rights: &mut [Row]) -> Row;
         sums::running_sums(keys: &[RoundKeys], first: u128, rows: &mut [Run]) -> ();
     }
 

@@ -1,40 +1,67 @@
 //! Working memory that starts on a cache line, so that no register's load or store straddles two.
 
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::{Deref, DerefMut};
 
-use blindnotary_crypto::{Gf128, Secret};
+use blindnotary_crypto::Secret;
+use bytemuck::Pod;
 
 /// The bytes in a line of the cache.
-const LINE: usize = 64;
-const SLACK: usize = LINE / size_of::<Gf128>() - 1;
+pub(super) const LINE: usize = 64;
 
-/// Blocks that are wiped on drop. They are cut from a longer vector, because glibc can't reuse the gap that
+/// Items that are wiped on drop. They are cut from a longer vector, because glibc can't reuse the gap that
 /// an aligned allocation leaves for another of the same size.
-pub(super) struct Aligned(Secret<Gf128>);
+#[derive(Clone, Default)]
+pub struct Aligned<T: Pod> {
+    padded: Secret<T>,
+    start: usize,
+}
 
-impl Aligned {
+impl<T: Pod> Aligned<T> {
+    /// No items, and room for so many. Growing past that leaves a copy behind.
+    pub(super) fn with_capacity(capacity: usize) -> Self {
+        let mut padded = Secret::new(Vec::<T>::with_capacity(capacity + LINE / size_of::<T>()));
+        let start = padded.as_ptr().addr().wrapping_neg() % LINE / size_of::<T>();
+        padded.resize(start, T::zeroed());
+        Self { padded, start }
+    }
+
     /// `len` zeros.
     pub fn new(len: usize) -> Self {
-        Self(bytemuck::zeroed_vec(len + SLACK).into())
+        let mut zeros = Self::with_capacity(len);
+        zeros.resize(len);
+        zeros
     }
 
-    fn range(&self) -> Range<usize> {
-        let start = self.0.as_ptr().addr().wrapping_neg() % LINE / size_of::<Gf128>();
-        start..start + self.0.len() - SLACK
+    /// Cuts the items short, or adds zeros.
+    pub(super) fn resize(&mut self, len: usize) {
+        self.padded.resize(self.start + len, T::zeroed());
+    }
+
+    #[inline(always)]
+    pub(super) fn extend(&mut self, items: &[T]) {
+        self.padded.extend_from_slice(items);
+    }
+
+    /// Forgets the last `count` items.
+    #[inline(always)]
+    pub(super) fn retract(&mut self, count: usize) {
+        let len = self.padded.len() - count;
+        self.padded.truncate(len);
     }
 }
 
-impl Deref for Aligned {
-    type Target = [Gf128];
+impl<T: Pod> Deref for Aligned<T> {
+    type Target = [T];
 
-    fn deref(&self) -> &[Gf128] {
-        &self.0[self.range()]
+    #[inline(always)]
+    fn deref(&self) -> &[T] {
+        &self.padded[self.start..]
     }
 }
 
-impl DerefMut for Aligned {
-    fn deref_mut(&mut self) -> &mut [Gf128] {
-        let range = self.range();
-        &mut self.0[range]
+impl<T: Pod> DerefMut for Aligned<T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [T] {
+        &mut self.padded[self.start..]
     }
 }

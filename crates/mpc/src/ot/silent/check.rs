@@ -4,19 +4,69 @@
 //! each bit of a node's number, the check takes the sum of the right children that have that bit: wherever the error
 //! falls, those sums say where. docs/spec/silent-ot.md#against-a-cheating-keeper has the argument.
 
-use blindnotary_crypto::{Gf128, Lanes, Prg, Vectorized, dot, vectorized};
+use blindnotary_crypto::{Gf128, Lanes, Prg, Row, Vectorized, dot, vectorized, wipe_slice};
 
-use super::tree::{Punctures, Row};
+use super::tree::{Punctures, add, along_row};
 use super::{DEPTH, GROUP};
 
 /// A tree's sums: one for each pair of bits of a leaf's number.
 pub(super) const SUMS: usize = DEPTH * (DEPTH - 1) / 2;
 
-/// Appends the sums of one level of a group, from its right children.
-pub(super) fn add_sums(rights: &[Row], sums: &mut Vec<Row>) {
-    let start = sums.len();
-    sums.resize(start + rights.len().ilog2() as usize, Row::default());
-    vectorized(SumByBit { rows: rights, sums: &mut sums[start..] });
+/// What a group's right children of one level add up to.
+#[derive(Default)]
+pub(super) struct LevelSums {
+    pub total: Row,
+    /// For each count of trailing ones, the sum of the running totals at the rows whose numbers have that many.
+    by_ones: [Row; DEPTH],
+}
+
+impl LevelSums {
+    /// Takes the running `total` up to and including a row.
+    #[inline(always)]
+    pub fn note<L: Lanes>(&mut self, row: usize, total: &Row) {
+        let sum = &mut self.by_ones[row.trailing_ones() as usize];
+        along_row!(|at| add(&mut sum[at..], L::load(&total[at..])));
+    }
+
+    /// Appends the level's sums that are checked, as they are once a holder has made these repairs.
+    pub fn append(&mut self, level: usize, repairs: Option<(&Punctures, &Row)>, sums: &mut Vec<Row>) {
+        vectorized(Append { by_ones: &mut self.by_ones[..=level], repairs });
+        sums.extend_from_slice(&self.by_ones[..level]);
+    }
+}
+
+impl Drop for LevelSums {
+    fn drop(&mut self) {
+        wipe_slice(&mut self.total);
+        wipe_slice(&mut self.by_ones);
+    }
+}
+
+/// The running totals at the end of every run of 2ⁱ rows add up to the odd runs, whose numbers have bit i.
+struct Append<'a> {
+    by_ones: &'a mut [Row],
+    repairs: Option<(&'a Punctures, &'a Row)>,
+}
+
+impl Vectorized for Append<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        let mut suffix = Row::default();
+        let bytes =
+            self.repairs.map(|(punctures, _)| [0, 8].map(|shift| punctures.map(|all| (all >> shift) as u8)));
+        for (bit, sum) in self.by_ones.iter_mut().enumerate().rev() {
+            along_row!(|at| add(&mut suffix[at..], L::load(&sum[at..])));
+            *sum = suffix;
+            if let (Some(bytes), Some((_, repairs))) = (&bytes, self.repairs) {
+                along_row!(|at| add(
+                    &mut sum[at..],
+                    L::load(&repairs[at..]) & L::bit_masks(&bytes[bit / 8][at..], bit % 8)
+                ));
+            }
+        }
+    }
 }
 
 /// The inner product of the sums of some groups, from `first_group` on, with their coefficients.
@@ -44,51 +94,4 @@ pub(super) fn at_punctures(seed: Gf128, groups: &[Punctures]) -> Gf128 {
         }
     }
     total
-}
-
-/// Adds each row to the sums that the bits of its number name.
-struct SumByBit<'a> {
-    rows: &'a [Row],
-    sums: &'a mut [Row],
-}
-
-impl Vectorized for SumByBit<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) {
-        let (eights, few) = self.rows.as_chunks::<8>();
-        for (number, row) in few.iter().enumerate() {
-            add_by_bits::<L>(number, row, self.sums);
-        }
-        for (number, rows) in eights.iter().enumerate() {
-            let (low, high) = self.sums.split_at_mut(3);
-            let mut total = Row::default();
-            for at in (0..GROUP).step_by(L::WIDTH) {
-                let mut odd = [L::splat(Gf128::ZERO); 4];
-                let mut pairs = odd;
-                for i in 0..4 {
-                    odd[i] = L::load(&rows[2 * i + 1][at..]);
-                    pairs[i] = odd[i] ^ L::load(&rows[2 * i][at..]);
-                }
-                let by_bit = [odd[0] ^ odd[1] ^ odd[2] ^ odd[3], pairs[1] ^ pairs[3], pairs[2] ^ pairs[3]];
-                for (sum, terms) in low.iter_mut().zip(by_bit) {
-                    (L::load(&sum[at..]) ^ terms).store(&mut sum[at..]);
-                }
-                (pairs[0] ^ pairs[1] ^ by_bit[2]).store(&mut total[at..]);
-            }
-            add_by_bits::<L>(number, &total, high);
-        }
-    }
-}
-
-#[inline(always)]
-fn add_by_bits<L: Lanes>(mut number: usize, row: &Row, sums: &mut [Row]) {
-    while number != 0 {
-        let sum = &mut sums[number.trailing_zeros() as usize];
-        for at in (0..GROUP).step_by(L::WIDTH) {
-            (L::load(&sum[at..]) ^ L::load(&row[at..])).store(&mut sum[at..]);
-        }
-        number &= number - 1;
-    }
 }

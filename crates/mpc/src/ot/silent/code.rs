@@ -3,15 +3,15 @@
 //! Each tree's leaves take on the running sums of the tree before, in a shuffled order. The results are shuffled
 //! together, and every 128 are multiplied by the generator of RM(3, 7). The map is fixed and public.
 
-use std::ops::{BitXor, BitXorAssign};
+use std::ops::{BitXor, BitXorAssign, Range};
 
-use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, prefetch_far, vectorized, widened};
-use bytemuck::{Pod, cast, cast_slice, cast_slice_mut};
+use blindnotary_crypto::{Gf128, Lanes, Vectorized, prefetch_lines, vectorized, widened};
+use bytemuck::{Pod, cast_slice_mut};
 use wide::u64x2;
 
-use super::aligned::Aligned;
-use super::shuffle::{LEAD, PIECE, PIECES, Place, ROUTES, SHARE, STRIDE, Turn, WINDOW};
-use super::{LEAVES, TREES};
+use super::aligned::{Aligned, LINE};
+use super::shuffle::{GRAIN, LEAD, PIECE, PIECE_ROOM, PIECES, ROUTES, Route, STRIDE, Turn, WINDOW};
+use super::{BATCH, LEAVES, TREES};
 
 /// The length of the Reed-Muller code.
 const BLOCK: usize = 128;
@@ -19,11 +19,14 @@ const BLOCK: usize = 128;
 const SIDE_BY_SIDE: usize = 4;
 /// The inputs of those blocks.
 const SPAN: usize = BLOCK * SIDE_BY_SIDE;
-/// Outputs that are passed on together.
-const RUN: usize = 512;
+/// Outputs that are passed on together: those of two pieces, which fit in the memory of one.
+pub const RUN: usize = PIECE;
 
 /// What the map is applied to: a block for MACs and keys, or one byte for eight batches' bits.
-pub(super) trait Element: Pod + BitXorAssign {
+pub(super) trait Element: Pod + Default {
+    /// The same bits, as they move in one instruction.
+    type Sum: Pod + BitXorAssign;
+
     /// A register of up to [`SIDE_BY_SIDE`] elements.
     type Word<L: Lanes>: Copy + BitXor<Output = Self::Word<L>>;
 
@@ -35,6 +38,7 @@ pub(super) trait Element: Pod + BitXorAssign {
 }
 
 impl Element for u8 {
+    type Sum = Self;
     type Word<L: Lanes> = u32;
 
     #[inline(always)]
@@ -48,162 +52,189 @@ impl Element for u8 {
     }
 }
 
-/// A block that moves in one instruction, where a number of that size takes two.
-pub(super) type Block = u64x2;
-
-impl Element for Block {
+impl Element for Gf128 {
+    type Sum = u64x2;
     type Word<L: Lanes> = L;
 
     #[inline(always)]
     fn join<L: Lanes>([a, b, c, d]: [Self; SIDE_BY_SIDE]) -> L {
-        L::gather([&cast(a), &cast(b), &cast(c), &cast(d)])
+        L::gather([&a, &b, &c, &d])
     }
 
     #[inline(always)]
     fn store<L: Lanes>(word: L, elements: &mut [Self]) {
-        word.store(cast_slice_mut(elements));
+        word.store(elements);
     }
 }
 
-/// Working memory for this many elements.
-fn room<T>(elements: usize) -> Aligned {
-    Aligned::new(elements * size_of::<T>() / size_of::<Gf128>())
-}
-
-/// Applies the map to one batch. It holds a little over 4 MiB of blocks, and frees them at twice the rate at
-/// which outputs appear, which is room for whoever keeps those.
+/// Applies the map to one batch. It holds up to 4.4 MiB of blocks, and frees them at twice the rate at
+/// which outputs appear.
 pub(super) struct Encoder<T: Element> {
-    /// The elements of the last tree, and room for the next.
-    trees: [Aligned; 2],
+    /// The elements of the last tree.
+    elements: Aligned<T>,
     absorbed: usize,
-    /// Within a piece, the elements are in the order in which they came.
-    pieces: [Secret<T>; PIECES],
+    /// The number of the first of the `pieces`. Only those are made that have wanted outputs.
+    first: usize,
+    pieces: Vec<Aligned<T>>,
+    hints: Hints,
 }
 
 impl<T: Element> Encoder<T> {
-    pub fn new() -> Self {
-        let pieces = std::array::from_fn(|_| Secret::new(Vec::with_capacity(PIECE + STRIDE)));
-        Self { trees: [room::<T>(WINDOW), room::<T>(WINDOW)], absorbed: 0, pieces }
+    /// An encoder for at least these outputs.
+    pub fn new(wanted: Range<usize>) -> Self {
+        let numbers = 2 * (wanted.start / RUN)..(2 * wanted.end.div_ceil(RUN)).min(PIECES);
+        let pieces: Vec<_> = numbers.clone().map(|_| Aligned::with_capacity(PIECE_ROOM)).collect();
+        let starts = pieces.iter().map(|piece: &Aligned<T>| piece.as_ptr().cast()).collect();
+        let hints = Hints { starts, offset: 0, route: std::ptr::null(), steps: 0 };
+        Self { elements: Aligned::new(WINDOW), absorbed: 0, first: numbers.start, pieces, hints }
     }
 
-    /// Has `grow` overwrite the leaves of the next tree. It may take steps of the [`Chores`] while it computes.
-    #[inline(never)]
-    pub fn absorb(&mut self, grow: impl FnOnce(&mut [Gf128], &mut Chores<T>)) {
-        let [last, next] = &mut self.trees;
-        let last: &[T; WINDOW] = cast_slice(last).first_chunk().expect("it has room for a tree");
-        let mut chores = Chores { pieces: &mut self.pieces, last, tree: self.absorbed, steps: 0 };
+    /// Has `grow` add the leaves of the next tree to their places. It may take steps of the [`Hints`] meanwhile.
+    pub fn absorb(&mut self, grow: impl FnOnce(&mut [T], &mut Hints)) {
+        let route = &ROUTES.trees[self.absorbed];
+        self.absorbed += 1;
+        // The padded share of a tree, and as many shares ahead as a piece may be fuller than the average.
+        let ahead =
+            (self.absorbed + 4).saturating_sub(LEAD) * (PIECE + 256 * (GRAIN - 1) / 2) / (TREES - LEAD);
+        self.hints.start(ahead * size_of::<T>(), std::ptr::from_ref(route).wrapping_add(1));
+
+        let elements =
+            cast_slice_mut::<T, T::Sum>(&mut self.elements).first_chunk_mut().expect("it has room");
         widened(
             #[inline(always)]
-            || {
-                grow(&mut next[..LEAVES * size_of::<T>() / size_of::<Gf128>()], &mut chores);
-                let next = cast_slice_mut(next).first_chunk_mut().expect("it has room for a tree");
-                let early = chores.steps;
-                let mut sum = T::zeroed();
-                for (number, steps) in ROUTES.steps(chores.tree).iter().enumerate() {
-                    // The chores that are left are spread evenly.
-                    if (chores.steps - early) * PIECES <= number * (PIECES - early) {
-                        chores.step();
-                    }
-                    accumulate(&mut sum, steps, last, next);
-                }
-            },
+            || accumulate(route, elements, &mut self.hints),
         );
-        assert_eq!(chores.steps, PIECES, "the last tree has joined every piece");
-        self.trees.swap(0, 1);
-        self.absorbed += 1;
+        grow(&mut self.elements[..LEAVES], &mut self.hints);
+        if self.absorbed > LEAD {
+            let elements = self.elements.first_chunk().expect("it has room");
+            vectorized(Deal { route, elements, first: self.first, pieces: &mut self.pieces });
+        }
     }
 
-    /// Passes on at least the first `count` outputs, a run at a time, once every tree has been absorbed.
-    pub fn finish(mut self, count: usize, mut each: impl FnMut(&[Gf128])) {
-        let mut outputs = room::<T>(RUN);
-        for (number, piece) in self.pieces.iter_mut().enumerate() {
-            piece.extend_from_slice(&cast_slice(&self.trees[0])[ROUTES.segment(TREES - 1, number)]);
-            piece.extend([T::zeroed(); STRIDE]);
-        }
-        for run in 0..count.div_ceil(RUN) {
-            let (number, first) = (2 * RUN * run / PIECE, 2 * RUN * run % PIECE);
-            let next = (number + 1).min(PIECES - 1);
-            let inputs = first..first + 2 * RUN;
+    /// Passes on each run of outputs with the number of its first, once every tree has been absorbed. `each` may take a run
+    /// away, which spares it a copy.
+    pub fn finish(self, mut each: impl FnMut(usize, &mut Aligned<T>)) {
+        assert_eq!(self.absorbed, TREES, "every tree was absorbed");
+        let mut outputs = Aligned::default();
+        let mut pieces = (self.first..).zip(self.pieces).peekable();
+        let mut spent = Aligned::default();
+        while let Some((number, mut piece)) = pieces.next() {
+            let first = number / 2 * RUN;
+            let len = RUN.min(BATCH - first);
+            if number % 2 == 0 {
+                if len < RUN || outputs.is_empty() && spent.is_empty() {
+                    outputs = Aligned::new(len);
+                } else if outputs.is_empty() {
+                    // It is still in the cache.
+                    outputs = std::mem::take(&mut spent);
+                    outputs.resize(len);
+                }
+            }
+            drop(spent);
+            piece.resize(PIECE_ROOM);
+            let turns = &ROUTES.turns[number * PIECE..];
             vectorized(ReedMuller {
-                piece: self.pieces[number].first_chunk().expect("every tree was absorbed"),
-                turns: &ROUTES.turns(number)[inputs.clone()],
-                later: (&self.pieces[next][inputs.clone()], &ROUTES.turns(next)[inputs.clone()]),
-                outputs: cast_slice_mut(&mut outputs),
+                piece: piece.first_chunk().expect("it has that length"),
+                turns: &turns[..PIECE.min(turns.len())],
+                later: pieces.peek().map_or(&piece, |(_, next)| next).as_ptr(),
+                outputs: &mut outputs[number % 2 * RUN / 2..],
             });
-            each(&outputs);
-            if inputs.end == PIECE {
-                self.pieces[number] = Secret::default();
+            spent = piece;
+            if number % 2 == 1 || number == PIECES - 1 {
+                each(first, &mut outputs);
             }
         }
     }
 }
 
-/// Takes the running sum of the `last` tree's elements further, and adds it to leaves of the `next`.
+/// Replaces each element with the running sum up to it.
 #[inline(always)]
-fn accumulate<T: Element>(
-    sum: &mut T,
-    steps: &[[Place; 2]; SHARE],
-    last: &[T; WINDOW],
-    next: &mut [T; WINDOW],
-) {
-    for steps in steps.as_chunks::<8>().0 {
-        for [from, to] in steps {
-            *sum ^= from.of(last);
-            let mut leaf = to.of(next);
-            leaf ^= *sum;
-            to.set(next, leaf);
+fn accumulate<S: Pod + BitXorAssign>(route: &Route, elements: &mut [S; WINDOW], hints: &mut Hints) {
+    let mut sum = S::zeroed();
+    for places in route.places.as_chunks::<256>().0 {
+        hints.step();
+        for places in places.as_chunks::<16>().0 {
+            for &place in places {
+                sum ^= place.of(elements);
+                place.set(elements, sum);
+            }
         }
     }
 }
 
-/// Moves the last tree's elements to their pieces, and brings from memory what later trees will read and write.
-/// Memory gives a core only so many lines at a time, so the steps should be far apart.
-pub(super) struct Chores<'a, T: Element> {
-    pieces: &'a mut [Secret<T>; PIECES],
-    last: &'a [T; WINDOW],
-    /// The tree that is growing.
-    tree: usize,
+/// Brings from memory what later trees will read and write. Memory gives a core only so many lines at a time, so the
+/// steps should be far apart. No result depends on them.
+pub(super) struct Hints {
+    /// Of each piece.
+    starts: Vec<*const u8>,
+    /// In bytes, within each piece.
+    offset: usize,
+    route: *const Route,
     steps: usize,
 }
 
-impl<T: Element> Chores<'_, T> {
-    /// Room is fetched this many shares ahead, since a piece may be that much fuller than the average.
-    const AHEAD: usize = 5;
+impl Hints {
+    fn start(&mut self, offset: usize, route: *const Route) {
+        (self.offset, self.route, self.steps) = (offset, route, 0);
+    }
 
-    /// Serves one piece, and fetches a share of the next tree's steps.
+    /// Fetches a tree's share of one piece, and a part of the next tree's route. A tree should take [`PIECES`] steps.
     #[inline(always)]
     pub fn step(&mut self) {
-        let Some(piece) = self.pieces.get_mut(self.steps) else { return };
-        let distance = ((self.tree + Self::AHEAD) * SHARE).wrapping_sub(LEAD * SHARE + piece.len());
-        if let Some(room) = piece.spare_capacity_mut().get(distance..).and_then(<[_]>::first_chunk::<SHARE>) {
-            prefetch_far(room);
+        if cfg!(target_family = "wasm") {
+            return;
         }
-        prefetch_far(&ROUTES.steps(self.tree + 1)[self.steps]);
-        if self.tree > LEAD {
-            let segment = ROUTES.segment(self.tree - 1, self.steps);
-            let end = piece.len() + segment.len();
-            if segment.len() <= STRIDE {
-                // In short parts, the copy is done in registers.
-                for part in self.last[segment.start..][..STRIDE].as_chunks::<{ STRIDE / 3 }>().0 {
-                    piece.extend_from_slice(part);
-                }
-            } else {
-                piece.extend_from_slice(&self.last[segment]);
-            }
-            piece.truncate(end);
+        if let Some(start) = self.starts.get(self.steps) {
+            prefetch_lines(start.wrapping_add(self.offset), 8);
         }
+        prefetch_lines(self.route.wrapping_byte_add(2 * LINE * self.steps), 2);
         self.steps += 1;
+    }
+}
+
+/// Appends a tree's elements to their pieces.
+struct Deal<'a, T: Element> {
+    route: &'a Route,
+    elements: &'a [T; WINDOW],
+    first: usize,
+    pieces: &'a mut [Aligned<T>],
+}
+
+impl<T: Element> Vectorized for Deal<'_, T> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        /// In short parts, the copy is done in registers.
+        const PART: usize = STRIDE / 3;
+        let width = size_of::<T::Word<L>>() / size_of::<T>();
+        for (number, piece) in (self.first..).zip(self.pieces) {
+            let (len, places) = self.route.share(number);
+            let parts = len.max(STRIDE).div_ceil(PART);
+            for places in &places.as_chunks::<PART>().0[..parts] {
+                let mut part = [T::zeroed(); PART];
+                for at in (0..PART).step_by(width) {
+                    let mut inputs = [T::zeroed(); SIDE_BY_SIDE];
+                    for (lane, input) in inputs.iter_mut().enumerate().take(width) {
+                        *input = places[at + lane].of(self.elements);
+                    }
+                    T::store::<L>(T::join::<L>(inputs), &mut part[at..]);
+                }
+                piece.extend(&part);
+            }
+            piece.retract(parts * PART - len.next_multiple_of(GRAIN));
+        }
     }
 }
 
 /// For each block, and each number with at most three bits set, outputs the sum of the inputs whose numbers have
 /// those bits: the inner products with the monomials of degree three or less.
 struct ReedMuller<'a, T> {
-    piece: &'a [T; PIECE + STRIDE],
+    piece: &'a [T; PIECE_ROOM],
     /// Where the piece has each input.
     turns: &'a [Turn],
-    /// As much of the next piece and of its turns, which come from memory meanwhile.
-    later: (&'a [T], &'a [Turn]),
+    /// The next piece, which comes from memory meanwhile.
+    later: *const T,
     outputs: &'a mut [T],
 }
 
@@ -223,8 +254,10 @@ impl<T: Element> Vectorized for ReedMuller<'_, T> {
                 for (high, eight) in halfway.iter_mut().enumerate() {
                     let first = 8 * SIDE_BY_SIDE * high;
                     if at == 0 {
-                        prefetch_far(&self.later.0[SPAN * span + first..][..8 * SIDE_BY_SIDE]);
-                        prefetch_far(&self.later.1[SPAN * span + first..][..8 * SIDE_BY_SIDE]);
+                        let padded = (SPAN * span + first) * PIECE_ROOM / PIECE;
+                        let lines = (8 * SIDE_BY_SIDE * size_of::<T>()) / LINE + 1;
+                        prefetch_lines(self.later.wrapping_add(padded), lines);
+                        prefetch_lines(turns.as_ptr().wrapping_add(4 * SPAN + first), 1);
                     }
                     let mut sums = [zero; 8];
                     for (low, sum) in sums.iter_mut().enumerate() {
@@ -291,10 +324,9 @@ fn sum_supersets<W: Copy + BitXor<Output = W>, const N: usize>(sums: &mut [W; N]
 
 #[cfg(test)]
 mod tests {
-    use blindnotary_crypto::Prg;
+    use blindnotary_crypto::{Prg, xor_into};
 
     use super::*;
-    use crate::ot::silent::BATCH;
     use crate::ot::silent::shuffle::{LENGTH, Shuffles};
 
     /// A weaker map, on both sides, would fail no session. So this is the code whose bias was bounded,
@@ -303,12 +335,12 @@ mod tests {
     fn the_map_is_the_transpose_of_the_code() {
         let mut prg = Prg::new(Gf128(1));
         let noise = prg.blocks(TREES * LEAVES);
-        let mut encoder = Encoder::<Block>::new();
+        let mut encoder = Encoder::new(0..BATCH);
         for noise in noise.chunks(LEAVES) {
-            encoder.absorb(|leaves, _| leaves.copy_from_slice(noise));
+            encoder.absorb(|elements, _| xor_into(elements, noise));
         }
         let mut outputs = Vec::new();
-        encoder.finish(BATCH, |run| outputs.extend_from_slice(run));
+        encoder.finish(|_, run| outputs.extend_from_slice(run));
         assert_eq!(outputs.len(), BATCH);
 
         let message: Vec<bool> = prg.blocks(BATCH).into_iter().map(|block| block.bit(0)).collect();
@@ -331,12 +363,11 @@ mod tests {
                 word[(tree - 1) * LEAVES + to as usize] ^= sum;
             }
         }
-        let at_leaves = word.chunks(LEAVES).enumerate().flat_map(|(tree, part)| {
-            let elements = shuffles.elements(tree);
-            assert!((0..LEAVES).all(|element| elements.contains(&element)));
-            elements.into_iter().map(|element| part[element])
-        });
-        let word: Vec<bool> = at_leaves.collect();
+        let mut leaves: Vec<usize> = (0..LEAVES).collect();
+        for (part, order) in word.chunks_mut(LEAVES).zip(orders).skip(1) {
+            leaves = order.iter().map(|&from| leaves[from as usize]).collect();
+            leaves.iter().zip(part.to_vec()).for_each(|(&leaf, bit)| part[leaf] = bit);
+        }
 
         let inner_product = |bits: &[bool], blocks: &[Gf128]| {
             bits.iter().zip(blocks).fold(Gf128::ZERO, |sum, (&bit, block)| sum ^ block.mask(bit))

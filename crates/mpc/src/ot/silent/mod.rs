@@ -14,15 +14,16 @@ mod tree;
 
 use std::ops::Range;
 
-use blindnotary_crypto::{Ccr, Gf128, Secret, lift, random, xor_into};
+use blindnotary_crypto::{Ccr, Gf128, Row, Secret, lift, random, xor_into};
 use blindnotary_zk::parallel::map_in_browser;
 use bytemuck::{cast_slice, cast_slice_mut, pod_collect_to_vec};
 use zeroize::Zeroizing;
 
-use self::aligned::Aligned;
-use self::check::{SUMS, add_sums, at_punctures, combine};
-use self::code::{Block, Encoder};
-use self::tree::{Corrections, Grove, Punctures, Row, TOP_ROOM, WHOLE_ROOM};
+pub use self::aligned::Aligned;
+use self::check::{SUMS, at_punctures, combine};
+use self::code::Encoder;
+pub use self::code::RUN;
+use self::tree::{Grove, HALF_ROOM, Levels, Punctures, TOP_ROOM, WHOLE_ROOM};
 use crate::Error;
 
 /// The OTs that are made together.
@@ -44,6 +45,9 @@ const GROUPS: usize = TREES / GROUP;
 const MASK: usize = 128;
 const SALT_LEN: usize = 16;
 
+/// The MACs or keys of up to a [`RUN`] of OTs.
+pub type Tags = Aligned<Gf128>;
+
 /// The base OTs that this many batches use up.
 pub const fn base_count(batches: usize) -> usize {
     MASK + batches * TREES * DEPTH
@@ -51,7 +55,7 @@ pub const fn base_count(batches: usize) -> usize {
 
 /// The length of the keeper's trees.
 pub const fn trees_len(batches: usize) -> usize {
-    SALT_LEN + batches * GROUPS * size_of::<Corrections>()
+    SALT_LEN + batches * GROUPS * size_of::<Levels>()
 }
 
 /// Builds the code's tables now, which the first batch would otherwise do.
@@ -73,12 +77,23 @@ impl Public {
         hasher
     }
 
-    /// A group's hash, and the offsets that make its first nodes random whatever the base MACs are.
-    fn planting(&self, group: usize) -> (Ccr, Row) {
+    /// A group's trees, from the base MACs or keys of their first level. Offsets make their first nodes random, whatever
+    /// those are, and the two nodes differ by `gap`.
+    fn plant<'a>(
+        &self,
+        group: usize,
+        room: &'a mut [Gf128],
+        (roots, gap): (&Row, Gf128),
+        punctures: Option<&'a Punctures>,
+        levels: &Levels,
+    ) -> Grove<'a> {
         let mut blocks = [Gf128::ZERO; 1 + GROUP];
         self.hasher(0, group).finalize_xof().fill(cast_slice_mut(&mut blocks));
         let [key, offsets @ ..] = blocks;
-        (Ccr::new(key), offsets)
+        let mut first = Zeroizing::new([offsets; 2]);
+        first.iter_mut().for_each(|nodes| xor_into(nodes, roots));
+        xor_into(&mut first[0], &[gap; GROUP]);
+        Grove::new(room, Ccr::new(key), &first, punctures, levels)
     }
 
     fn response(&self, sum: Gf128) -> blake3::Hash {
@@ -91,45 +106,31 @@ fn groups(batch: usize) -> Range<usize> {
     batch * GROUPS..(batch + 1) * GROUPS
 }
 
-/// Passes on at least the first `count` outputs of a batch. `feed` gets each group's number, and so much `room`
-/// for its grove.
+/// Passes on the runs that have the `wanted` outputs of a batch. `grove` gets each group's number and the
+/// `room` for its trees.
 fn encode(
     batch: usize,
-    count: usize,
+    wanted: Range<usize>,
     room: usize,
-    mut feed: impl FnMut(usize, &mut [Gf128], &mut Encoder<Block>),
-    each: impl FnMut(&[Gf128]),
+    feed: &mut dyn FnMut(usize, &mut [Gf128], &mut Encoder<Gf128>),
+    each: &mut dyn FnMut(usize, &mut Tags),
 ) {
-    let mut encoder = Encoder::new();
+    let mut encoder = Encoder::new(wanted);
     let mut room = Aligned::new(room);
     groups(batch).for_each(|group| feed(group, &mut room, &mut encoder));
-    encoder.finish(count, each);
+    drop(room);
+    encoder.finish(each);
 }
 
-/// Each tree is encoded as soon as it has grown, while it is in the nearest cache. `each` is for [`Grove::fill_room`].
-fn absorb(mut grove: Grove<'_>, encoder: &mut Encoder<Block>, each: impl FnMut(&[Row])) {
-    grove.fill_room(each);
-    for tree in 0..GROUP {
-        encoder.absorb(
-            #[inline(always)]
-            |leaves, chores| {
-                grove.grow(
-                    tree,
-                    leaves,
-                    #[inline(always)]
-                    || {
-                        chores.step();
-                        chores.step();
-                    },
-                )
-            },
-        );
-    }
+/// Each tree is encoded as it grows, while it is in the nearest cache.
+fn absorb(grove: &mut Grove<'_>, encoder: &mut Encoder<Gf128>) {
+    (0..GROUP).for_each(|tree| encoder.absorb(|elements, hints| grove.add_leaves(tree, elements, hints)));
 }
 
-/// A group's base MACs or keys, a row for each level.
-fn base_rows(tags: &[Gf128], group: usize) -> &[Row] {
-    &tags[MASK..].as_chunks().0[DEPTH * group..][..DEPTH]
+/// A group's base MACs or keys: a row for its first level, and one for each of the others.
+fn base_rows(tags: &[Gf128], group: usize) -> (&Row, &Levels) {
+    let [roots, levels @ ..] = &tags[MASK..].as_chunks().0.as_chunks::<DEPTH>().0[group];
+    (roots, levels)
 }
 
 /// The MAC or key of the element that the mask's bits spell.
@@ -156,23 +157,21 @@ pub struct Responder {
 
 impl Keeper {
     /// Grows the trees of as many batches as `keys` are the base for, and returns them for
-    /// [`Holder::new`]. `base_hash` must fix the base OTs.
+    /// [`Challenger::new`]. `base_hash` must fix the base OTs.
     pub fn new(base_hash: &[u8; 32], delta: Gf128, keys: Secret<Gf128>) -> (Self, Responder, Vec<u8>) {
         let batches = (keys.len() - MASK) / (TREES * DEPTH);
         let mut trees = Vec::with_capacity(trees_len(batches));
         trees.extend(random::<SALT_LEN>());
-        let roots = Secret::new((0..batches * GROUPS).map(|group| base_rows(&keys, group)[0]).collect());
+        let roots = Secret::new((0..batches * GROUPS).map(|group| *base_rows(&keys, group).0).collect());
         let keeper =
             Self { public: Public::new(base_hash, &trees), delta: delta.into(), roots, first_batch: 0 };
         let grown = map_in_browser((0..batches).collect(), |batch| {
-            let mut room = Aligned::new(WHOLE_ROOM);
+            let mut room = Aligned::new(HALF_ROOM);
             let mut sums = Secret::new(Vec::with_capacity(GROUPS * SUMS));
             let corrections = groups(batch).map(|group| {
-                let mut grove = keeper.grove(group, &mut room);
-                grove.fill_room(|rights| add_sums(rights, &mut sums));
-                let mut corrections = *grove.sums();
-                xor_into(corrections.as_flattened_mut(), base_rows(&keys, group)[1..].as_flattened());
-                corrections
+                let mut grove = keeper.grove(group, &mut room, base_rows(&keys, group).1);
+                grove.survey(&mut sums);
+                grove.levels
             });
             (corrections.collect::<Vec<_>>(), sums)
         });
@@ -188,12 +187,15 @@ impl Keeper {
         Self { public: Public(self.public.0), delta: self.delta.clone(), roots, first_batch: batches.start }
     }
 
-    /// Passes on at least the first `count` keys of one batch, in runs of whole bytes.
-    pub fn keys(&self, batch: usize, count: usize, each: impl FnMut(&[Gf128])) {
-        encode(batch, count, TOP_ROOM, |group, room, to| absorb(self.grove(group, room), to, |_| ()), each);
+    /// Passes on each run that has any of the `wanted` keys of one batch, with the number of its first. `each` may take it.
+    pub fn keys(&self, batch: usize, wanted: Range<usize>, each: &mut dyn FnMut(usize, &mut Tags)) {
+        let mut feed = |group, room: &mut [Gf128], encoder: &mut _| {
+            absorb(self.grove(group, room, &Levels::default()).sprout(), encoder);
+        };
+        encode(batch, wanted, TOP_ROOM, &mut feed, each);
     }
 
-    /// Answers [`Holder::challenge`].
+    /// Answers [`Challenger::challenge`].
     pub fn respond(&self, responder: Responder, challenge: &[u8; CHALLENGE_LEN]) -> [u8; RESPONSE_LEN] {
         let [seed, punctures]: [Gf128; 2] = bytemuck::pod_read_unaligned(challenge);
         let batches = responder.sums.iter().enumerate().collect();
@@ -202,18 +204,26 @@ impl Keeper {
         self.public.response(sum ^ (punctures * *self.delta)).into()
     }
 
-    fn grove<'a>(&self, group: usize, room: &'a mut [Gf128]) -> Grove<'a> {
-        let (hash, offsets) = self.public.planting(group);
-        Grove::of_keeper(room, hash, offsets, &self.roots[group - self.first_batch * GROUPS], *self.delta)
+    fn grove<'a>(&self, group: usize, room: &'a mut [Gf128], levels: &Levels) -> Grove<'a> {
+        let roots = &self.roots[group - self.first_batch * GROUPS];
+        self.public.plant(group, room, (roots, *self.delta), None, levels)
     }
 }
 
-/// The party that gets bits and MACs. It can make any batch again from its base MACs and the trees.
+/// The party that gets bits and MACs. It can make any batch again from its trees' first MACs and their repairs.
 pub struct Holder {
     public: Public,
-    macs: Secret<Gf128>,
     punctures: Secret<Punctures>,
-    corrections: Vec<Corrections>,
+    /// Each group's base MACs for its first level.
+    roots: Secret<Row>,
+    repairs: Secret<Levels>,
+}
+
+/// A holder that has yet to grow the keeper's trees.
+pub struct Challenger {
+    /// Its repairs lack the sums of the right children.
+    holder: Holder,
+    mask: Zeroizing<Gf128>,
     challenge: [u8; CHALLENGE_LEN],
 }
 
@@ -227,21 +237,26 @@ impl Expected {
     }
 }
 
-impl Holder {
+impl Challenger {
     /// Takes the base OTs, with `bits` packed, and the keeper's trees.
     pub fn new(base_hash: &[u8; 32], bits: &[u8], macs: Secret<Gf128>, trees: &[u8]) -> Result<Self, Error> {
-        if trees.len() != trees_len((macs.len() - MASK) / (TREES * DEPTH)) {
+        let batches = (macs.len() - MASK) / (TREES * DEPTH);
+        if trees.len() != trees_len(batches) {
             return Err(Error::Malformed("set of silent OT trees"));
         }
         let (salt, corrections) = trees.split_at(SALT_LEN);
-        let public = Public::new(base_hash, salt);
-        let corrections: Vec<Corrections> = pod_collect_to_vec(corrections);
-        let mask = bits.first_chunk().expect("the mask comes first");
-        let punctures = punctures(bits);
+        let mut repairs: Secret<Levels> = pod_collect_to_vec(corrections).into();
+        for (group, repairs) in repairs.iter_mut().enumerate() {
+            xor_into(repairs.as_flattened_mut(), base_rows(&macs, group).1.as_flattened());
+        }
+        let roots = Secret::new((0..batches * GROUPS).map(|group| *base_rows(&macs, group).0).collect());
+        let holder =
+            Holder { public: Public::new(base_hash, salt), punctures: punctures(bits), roots, repairs };
 
         let seed = Gf128::from_bytes(random());
-        let masked = Gf128::from_bytes(*mask) ^ at_punctures(seed, &punctures);
-        Ok(Self { public, macs, punctures, corrections, challenge: bytemuck::cast([seed, masked]) })
+        let masked = Gf128::from_bytes(*bits.first_chunk().expect("the mask comes first"))
+            ^ at_punctures(seed, &holder.punctures);
+        Ok(Self { holder, mask: mask(&macs).into(), challenge: bytemuck::cast([seed, masked]) })
     }
 
     /// The message for [`Keeper::respond`].
@@ -251,43 +266,60 @@ impl Holder {
 
     /// Grows every tree, to see what the keeper must answer. The same pass fills `kept` with
     /// the MACs of the first batches.
-    pub fn expect(&self, kept: &mut [Secret<Gf128>]) -> Expected {
+    pub fn expect(self, kept: &mut [Vec<Tags>]) -> (Holder, Expected) {
+        let Self { mut holder, mask, challenge } = self;
+        let seed = Gf128::from_bytes(challenge.as_chunks().0[0]);
+        let mut repairs = std::mem::take(&mut holder.repairs);
         let mut kept = kept.iter_mut();
-        let batches = (0..self.corrections.len() / GROUPS).map(|batch| (batch, kept.next()));
-        let parts = Secret::new(map_in_browser(batches.collect(), |(batch, kept)| self.check(batch, kept)));
-        Expected(self.public.response(parts.iter().fold(mask(&self.macs), |sum, &part| sum ^ part)))
+        let batches =
+            repairs.chunks_mut(GROUPS).enumerate().map(|(batch, repairs)| (batch, repairs, kept.next()));
+        let parts = Secret::new(map_in_browser(batches.collect(), |(batch, repairs, kept)| {
+            combine(seed, batch * GROUPS, &holder.survey(batch, repairs, kept))
+        }));
+        holder.repairs = repairs;
+        let response = holder.public.response(parts.iter().fold(*mask, |sum, &part| sum ^ part));
+        (holder, Expected(response))
     }
+}
 
-    /// One batch's part of the sum that is checked. The same pass fills `kept` with the batch's MACs.
-    fn check(&self, batch: usize, kept: Option<&mut Secret<Gf128>>) -> Gf128 {
+impl Holder {
+    /// Completes one batch's `repairs`, and gives its sums. The same pass fills `kept` with its MACs.
+    fn survey(&self, batch: usize, repairs: &mut [Levels], kept: Option<&mut Vec<Tags>>) -> Secret<Row> {
         let mut sums = Secret::new(Vec::with_capacity(GROUPS * SUMS));
-        let mut add = |rights: &[Row]| add_sums(rights, &mut sums);
-        if let Some(macs) = kept {
-            *macs = Secret::new(Vec::with_capacity(BATCH));
-            let keep = |run: &[Gf128]| macs.extend_from_slice(run);
-            encode(
-                batch,
-                BATCH,
-                WHOLE_ROOM,
-                |group, room, to| absorb(self.grove(group, room), to, &mut add),
-                keep,
-            );
+        let mut survey = |group: usize, room: &mut [Gf128], encoder: Option<&mut _>| {
+            let mut grove = self.grove(group, room, &repairs[group % GROUPS]);
+            grove.survey(&mut sums);
+            repairs[group % GROUPS] = grove.levels;
+            if let Some(encoder) = encoder {
+                absorb(&mut grove, encoder);
+            }
+        };
+        if let Some(kept) = kept {
+            let mut feed = |group, room: &mut [Gf128], encoder: &mut _| survey(group, room, Some(encoder));
+            encode(batch, 0..BATCH, WHOLE_ROOM, &mut feed, &mut |_, run| kept.push(std::mem::take(run)));
         } else {
-            let mut room = Aligned::new(WHOLE_ROOM);
-            groups(batch).for_each(|group| self.grove(group, &mut room).fill_room(&mut add));
+            let mut room = Aligned::new(HALF_ROOM);
+            groups(batch).for_each(|group| survey(group, &mut room, None));
         }
-        combine(Gf128::from_bytes(self.challenge.as_chunks().0[0]), batch * GROUPS, &sums)
+        sums
     }
 
-    /// Passes on at least the first `count` MACs of one batch, in runs of whole bytes.
-    pub fn macs(&self, batch: usize, count: usize, each: impl FnMut(&[Gf128])) {
-        encode(batch, count, TOP_ROOM, |group, room, to| absorb(self.grove(group, room), to, |_| ()), each);
+    /// Passes on each run that has any of the `wanted` MACs of one batch, with the number of its first. `each` may take it.
+    pub fn macs(&self, batch: usize, wanted: Range<usize>, each: &mut dyn FnMut(usize, &mut Tags)) {
+        let mut feed = |group, room: &mut [Gf128], encoder: &mut _| {
+            absorb(self.grove(group, room, &self.repairs[group]).sprout(), encoder);
+        };
+        encode(batch, wanted, TOP_ROOM, &mut feed, each);
     }
 
-    fn grove<'a>(&'a self, group: usize, room: &'a mut [Gf128]) -> Grove<'a> {
-        let (hash, offsets) = self.public.planting(group);
-        let macs = base_rows(&self.macs, group);
-        Grove::of_holder(room, hash, offsets, macs, &self.punctures[group], &self.corrections[group])
+    fn grove<'a>(&'a self, group: usize, room: &'a mut [Gf128], levels: &Levels) -> Grove<'a> {
+        self.public.plant(
+            group,
+            room,
+            (&self.roots[group], Gf128::ZERO),
+            Some(&self.punctures[group]),
+            levels,
+        )
     }
 }
 
@@ -297,23 +329,18 @@ pub fn bits(base_bits: &[u8]) -> Secret<u8> {
     let mut bits = Secret::new(vec![0; punctures.len() / GROUPS * BATCH / 8]);
     // Each of eight batches has one bit of every byte.
     for (punctures, bits) in punctures.chunks(8 * GROUPS).zip(bits.chunks_mut(BATCH)) {
-        let mut encoder = Encoder::<u8>::new();
+        let mut encoder = Encoder::<u8>::new(0..BATCH);
         for tree in 0..TREES {
             let planes = punctures[tree / GROUP..].iter().step_by(GROUPS);
-            encoder.absorb(|noise, _| {
-                mark(cast_slice_mut(noise), planes.map(|punctures| punctures[tree % GROUP]))
-            });
+            encoder.absorb(|noise, _| mark(noise, planes.map(|punctures| punctures[tree % GROUP])));
         }
-        let mut done = 0;
-        encoder.finish(BATCH, |planes| {
-            let planes: &[u8] = cast_slice(planes);
+        encoder.finish(|first, planes| {
             for (plane, bits) in bits.chunks_mut(BATCH / 8).enumerate() {
-                bits[done..]
+                bits[first / 8..]
                     .iter_mut()
                     .zip(planes.as_chunks().0)
                     .for_each(|(byte, &bytes)| *byte = gather(bytes, plane));
             }
-            done += planes.len() / 8;
         });
     }
     bits
@@ -330,7 +357,7 @@ fn punctures(base_bits: &[u8]) -> Secret<Punctures> {
     Secret::new(base_bits[MASK / 8..].as_chunks().0.iter().map(of_group).collect())
 }
 
-/// Overwrites a tree's leaves, so that bit i of a leaf is set only if it is puncture i.
+/// Flips bit i of the leaf that is puncture i.
 fn mark(noise: &mut [u8], punctures: impl Iterator<Item = u16>) {
     // The optimiser must not see that the arithmetic below makes a choice, or it may branch.
     let one = std::hint::black_box(1);
@@ -344,8 +371,8 @@ fn mark(noise: &mut [u8], punctures: impl Iterator<Item = u16>) {
         }
     }
     let [by_low, by_high] = &*flags;
-    for (leaves, by_high) in noise.as_chunks_mut().0.iter_mut().zip(by_high) {
-        *leaves = by_low.map(|by_low| by_low & by_high);
+    for (leaves, by_high) in noise.as_chunks_mut::<32>().0.iter_mut().zip(by_high) {
+        leaves.iter_mut().zip(by_low).for_each(|(leaf, by_low)| *leaf ^= by_low & by_high);
     }
 }
 

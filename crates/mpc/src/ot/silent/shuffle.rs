@@ -1,7 +1,8 @@
 //! The code's fixed, public permutations, and how to apply the long one without leaving the cache.
 //!
-//! Its far end is cut into pieces. Each tree's elements are made where they lie sorted by their pieces, and join those
-//! in runs, so only accesses within one tree or one piece are scattered.
+//! A tree's elements overwrite those of the tree before. They are then dealt to *pieces*, by where the long
+//! permutation takes them and in that order. So every scattered access is within one tree, or among the lines
+//! that each tree last gave to one piece.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -16,12 +17,14 @@ pub(super) const LENGTH: usize = 2 * BATCH;
 /// The first trees, whose elements only enter those of later trees.
 pub(super) const LEAD: usize = TREES - LENGTH / LEAVES;
 /// Two pieces, one in use and one on its way, fit the second-level cache with room to spare.
-pub(super) const PIECE: usize = 8192;
-pub(super) const PIECES: usize = LENGTH / PIECE;
-/// How many of a tree's elements join each piece, on average.
-pub(super) const SHARE: usize = LEAVES / PIECES;
-/// Elements that are copied to a piece when fewer join it, as nearly always. A fixed length needs no jumps.
-pub(super) const STRIDE: usize = SHARE * 3 / 2;
+pub(super) const PIECE: usize = 7680;
+pub(super) const PIECES: usize = LENGTH.div_ceil(PIECE);
+/// Each tree's elements in a piece are padded to a multiple of this, so that blocks are dealt in whole lines.
+pub(super) const GRAIN: usize = 4;
+/// Elements that are dealt to a piece when fewer join it, as nearly always. A fixed length needs no jumps.
+pub(super) const STRIDE: usize = 36;
+/// Room for a piece with its padding, and for every other [`Turn`] that 16 bits can spell, so that none needs a test.
+pub(super) const PIECE_ROOM: usize = (1 << u16::BITS) / Turn::SCALE + 1;
 /// Room for a tree, and for every other [`Place`] that 16 bits can spell, so that none needs a test.
 pub(super) const WINDOW: usize = (1 << u16::BITS) / size_of::<Gf128>() + 16;
 
@@ -43,19 +46,6 @@ impl Shuffles {
         let mut words = blocks.flatten();
         let orders = (0..TREES).map(|_| shuffle(LEAVES, &mut words)).collect();
         Self { orders, long: shuffle(LENGTH, &mut words) }
-    }
-
-    /// The piece that an element of a tree joins, unless the tree is in the [`LEAD`].
-    fn piece(&self, tree: usize, element: usize) -> Option<usize> {
-        tree.checked_sub(LEAD).map(|tree| self.long[tree * LEAVES + element] as usize / PIECE)
-    }
-
-    /// The element that has each leaf of a tree. The leaves are all alike, so they go to the elements in the order of
-    /// their pieces.
-    pub fn elements(&self, tree: usize) -> Vec<usize> {
-        let mut by_piece = [const { Vec::new() }; PIECES];
-        (0..LEAVES).for_each(|element| by_piece[self.piece(tree, element).unwrap_or(0)].push(element));
-        by_piece.concat()
     }
 }
 
@@ -103,14 +93,14 @@ impl Place {
 pub(super) struct Turn(u16);
 
 impl Turn {
-    const SCALE: usize = (1 << u16::BITS) / PIECE;
+    const SCALE: usize = 8;
 
     fn new(turn: usize) -> Self {
         Self((turn * Self::SCALE) as u16)
     }
 
     #[inline(always)]
-    pub fn of<T: Pod>(self, piece: &[T; PIECE + STRIDE]) -> T {
+    pub fn of<T: Pod>(self, piece: &[T; PIECE_ROOM]) -> T {
         let turn = usize::from(self.0);
         if size_of::<T>() != Self::SCALE * size_of::<u16>() {
             return piece[turn / Self::SCALE];
@@ -120,60 +110,73 @@ impl Turn {
     }
 }
 
+/// What the [`Shuffles`] do with one tree.
+#[derive(Clone)]
+pub(super) struct Route {
+    /// The place of each element, which is that of the last term of its running sum.
+    pub places: [Place; LEAVES],
+    /// Where the elements of each piece start in `dealt`, and then their end. The [`LEAD`] has none.
+    starts: [u16; PIECES + 1],
+    /// The places in the order that the long permutation gives their elements, and some spare ones.
+    dealt: [Place; LEAVES + STRIDE],
+}
+
+impl Route {
+    /// How many elements join a piece, and the places from the first of them on.
+    #[inline(always)]
+    pub fn share(&self, piece: usize) -> (usize, &[Place]) {
+        let [start, end] = [self.starts[piece], self.starts[piece + 1]].map(usize::from);
+        (end - start, &self.dealt[start..])
+    }
+}
+
 /// The [`Shuffles`], as steps that each stay in the cache.
 pub(super) struct Routes {
-    /// For each tree and a spare one: where each term of the running sum is in the tree before, and the leaf that
-    /// takes the sum so far.
-    steps: Vec<[Place; 2]>,
-    /// For each tree, where the elements of each piece start, and then their end.
-    starts: Vec<[u16; PIECES + 1]>,
-    /// For each input of the Reed-Muller codes, how many elements joined its piece before it.
-    turns: Vec<Turn>,
+    pub trees: Vec<Route>,
+    /// For each input of the Reed-Muller codes, where its piece has it.
+    pub turns: Vec<Turn>,
 }
 
 impl Routes {
     fn new() -> Self {
-        let shuffles = Shuffles::new();
-        let mut routes = Self {
-            steps: Vec::with_capacity((TREES + 1) * LEAVES),
-            starts: vec![[0; PIECES + 1]; TREES],
-            turns: vec![Turn::default(); LENGTH],
+        let Shuffles { orders, long } = Shuffles::new();
+        let mut route = Route {
+            places: std::array::from_fn(Place::new),
+            starts: [0; PIECES + 1],
+            dealt: [Place::default(); LEAVES + STRIDE],
         };
-        let mut passed = [0; PIECES];
-        let mut places = [Place::default(); LEAVES];
-        for (tree, (order, starts)) in shuffles.orders.iter().zip(&mut routes.starts).enumerate() {
-            let before = places;
-            for (leaf, element) in shuffles.elements(tree).into_iter().enumerate() {
-                places[element] = Place::new(leaf);
-                if let Some(piece) = shuffles.piece(tree, element) {
-                    let end = shuffles.long[(tree - LEAD) * LEAVES + element];
-                    routes.turns[end as usize] = Turn::new(passed[piece]);
-                    passed[piece] += 1;
-                    starts[piece + 1] += 1;
-                }
-            }
-            (0..PIECES).for_each(|piece| starts[piece + 1] += starts[piece]);
-            routes.steps.extend(order.iter().zip(places).map(|(&from, to)| [before[from as usize], to]));
+        let mut routes = Self { trees: vec![route.clone()], turns: vec![Turn::default(); LENGTH] };
+        routes.trees.reserve_exact(TREES - 1);
+        for order in &orders[1..] {
+            let before = route.places;
+            route.places.iter_mut().zip(order).for_each(|(place, &from)| *place = before[from as usize]);
+            routes.trees.push(route.clone());
         }
-        routes.steps.extend([[Place::default(); 2]; LEAVES]);
+
+        let mut sources = vec![0; LENGTH];
+        (0..).zip(long).for_each(|(element, end): (u32, u32)| sources[end as usize] = element);
+        let trees = &mut routes.trees[LEAD..];
+        for (piece, (sources, turns)) in sources.chunks(PIECE).zip(routes.turns.chunks_mut(PIECE)).enumerate()
+        {
+            trees.iter_mut().for_each(|route| route.starts[piece + 1] = route.starts[piece]);
+            for &source in sources {
+                let route = &mut trees[source as usize / LEAVES];
+                route.dealt[usize::from(route.starts[piece + 1])] = route.places[source as usize % LEAVES];
+                route.starts[piece + 1] += 1;
+            }
+            let mut next = [0; TREES - LEAD];
+            let mut len = 0;
+            for (next, route) in next.iter_mut().zip(&*trees) {
+                *next = len;
+                len += route.share(piece).0.next_multiple_of(GRAIN);
+            }
+            assert!(len + STRIDE <= PIECE_ROOM, "a piece has room for its padding");
+            for (&source, turn) in sources.iter().zip(turns) {
+                *turn = Turn::new(next[source as usize / LEAVES]);
+                next[source as usize / LEAVES] += 1;
+            }
+        }
         routes
-    }
-
-    /// A tree's steps, in as many parts as there are pieces.
-    #[inline(always)]
-    pub fn steps(&self, tree: usize) -> &[[[Place; 2]; SHARE]; PIECES] {
-        &self.steps.as_chunks().0.as_chunks().0[tree]
-    }
-
-    /// The elements of a tree that join a piece. The [`LEAD`] has none.
-    #[inline(always)]
-    pub fn segment(&self, tree: usize, piece: usize) -> Range<usize> {
-        self.starts[tree][piece].into()..self.starts[tree][piece + 1].into()
-    }
-
-    /// The turn of each place of one piece.
-    pub fn turns(&self, piece: usize) -> &[Turn; PIECE] {
-        &self.turns.as_chunks().0[piece]
     }
 }
 

@@ -31,7 +31,8 @@ fn needed(base: &Base, trees: &[u8], puncture: usize) -> (Vec<Gf128>, Vec<Gf128>
         *bits = *bits & !1 | (puncture >> level & 1) as u8;
     }
     let (mut room, mut sums) = (Aligned::new(WHOLE_ROOM), Vec::new());
-    base.holder(trees).unwrap().grove(0, &mut room).fill_room(|rights| add_sums(rights, &mut sums));
+    let holder = base.challenger(trees).unwrap().holder;
+    holder.grove(0, &mut room, &holder.repairs[0]).survey(&mut sums);
     let leaves = (0..LEAVES).map(|leaf| room[GROUP * leaf] ^ base.delta.mask(leaf == puncture));
     let sums = sums.iter().zip(pairs()).map(|(row, pair)| row[0] ^ base.delta.mask(puncture & pair == pair));
     (leaves.collect(), sums.collect())
@@ -49,9 +50,9 @@ impl Base {
         Keeper::new(&BASE_HASH, self.delta, self.keys.clone().into())
     }
 
-    fn holder(&self, trees: &[u8]) -> Result<Holder, Error> {
+    fn challenger(&self, trees: &[u8]) -> Result<Challenger, Error> {
         let macs = self.keys.iter().enumerate().map(|(i, &key)| key ^ self.delta.mask(bit(&self.bits, i)));
-        Holder::new(&BASE_HASH, &self.bits, macs.collect::<Vec<_>>().into(), trees)
+        Challenger::new(&BASE_HASH, &self.bits, macs.collect::<Vec<_>>().into(), trees)
     }
 }
 
@@ -62,27 +63,45 @@ fn every_ot_is_correlated_and_the_bits_are_balanced() {
         let base = Base::new(1, batches);
         let (keeper, responder, trees) = base.keeper();
         assert_eq!(trees.len(), trees_len(batches));
-        let holder = base.holder(&trees).unwrap();
-        let mut macs = vec![Secret::default(); batches];
-        let response = keeper.respond(responder, &holder.challenge());
-        for kept in [batches / 2, batches] {
-            holder.expect(&mut macs[..kept]).check(&response).unwrap();
-        }
+        let challenger = base.challenger(&trees).unwrap();
+        let response = keeper.respond(responder, &challenger.challenge());
+        let mut kept = vec![Vec::new(); batches.div_ceil(2)];
+        let (holder, expected) = challenger.expect(&mut kept);
+        expected.check(&response).unwrap();
 
         let bits = bits(&base.bits);
-        assert_eq!([macs.len(), 8 * bits.len() / BATCH], [batches; 2]);
+        assert_eq!(8 * bits.len() / BATCH, batches);
         let mut seen = HashSet::new();
         for (batch, bits) in bits.chunks(BATCH / 8).enumerate() {
             let mut keys = Vec::new();
-            let mut again = Vec::new();
-            keeper.keys(batch, BATCH, |run| keys.extend_from_slice(run));
-            holder.macs(batch, BATCH, |run| again.extend_from_slice(run));
-            assert!((0..BATCH).all(|i| macs[batch][i] == keys[i] ^ base.delta.mask(bit(bits, i))));
-            assert!(again == *macs[batch]);
-            assert!(macs[batch].iter().all(|&mac| seen.insert(mac)));
+            let mut macs = Vec::new();
+            keeper.keys(batch, 0..BATCH, &mut |_, run| keys.extend_from_slice(run));
+            holder.macs(batch, 0..BATCH, &mut |_, run| macs.extend_from_slice(run));
+            assert!((0..BATCH).all(|i| macs[i] == keys[i] ^ base.delta.mask(bit(bits, i))));
+            assert!(kept.get(batch).is_none_or(|runs| runs.iter().flat_map(|run| run.iter()).eq(&macs)));
+            assert!(macs.iter().all(|&mac| seen.insert(mac)));
             let ones: u32 = bits.iter().map(|byte| byte.count_ones()).sum();
             assert!(ones.abs_diff(BATCH as u32 / 2) < 1000, "{ones}");
         }
+    }
+}
+
+/// A run that is taken away gives its place to the memory of a piece, and one that is left is used again.
+#[test]
+fn a_part_of_a_batch_has_the_same_keys_as_the_whole() {
+    let keeper = Base::new(10, 1).keeper().0;
+    let mut whole = Vec::new();
+    keeper.keys(0, 0..BATCH, &mut |_, run| whole.extend_from_slice(run));
+    for wanted in [0..1, RUN - 1..RUN + 1, 3 * RUN..9 * RUN, BATCH - 2 * RUN..BATCH, BATCH - 1..BATCH] {
+        let mut firsts = Vec::new();
+        let mut taken = Vec::new();
+        keeper.keys(0, wanted.clone(), &mut |first, run| {
+            assert!(**run == whole[first..BATCH.min(first + RUN)]);
+            firsts.push(first);
+            taken.extend((first / RUN % 3 != 0).then(|| (first, std::mem::take(run))));
+        });
+        assert!(firsts.into_iter().eq((wanted.start / RUN * RUN..wanted.end).step_by(RUN)));
+        assert!(taken.iter().all(|(first, run)| whole[*first..].starts_with(run)));
     }
 }
 
@@ -91,14 +110,14 @@ fn every_ot_is_correlated_and_the_bits_are_balanced() {
 fn a_false_correction_at_any_level_is_caught() {
     let base = Base::new(2, 1);
     for level in 0..DEPTH - 1 {
-        let (keeper, responder, mut trees) = base.keeper();
-        let group = (5 * level) % GROUPS;
-        trees[SALT_LEN + group * size_of::<Corrections>() + level * size_of::<Row>() + 17 * level] ^= 1;
-        let holder = base.holder(&trees).unwrap();
-        let response = keeper.respond(responder, &holder.challenge());
         // A holder in WebAssembly keeps its MACs from this pass.
-        for kept in [&mut [][..], &mut [Secret::default()]] {
-            let verdict = holder.expect(kept).check(&response);
+        for kept in [&mut [][..], &mut [Vec::new()]] {
+            let (keeper, responder, mut trees) = base.keeper();
+            let group = (5 * level) % GROUPS;
+            trees[SALT_LEN + group * size_of::<Levels>() + level * size_of::<Row>() + 17 * level] ^= 1;
+            let challenger = base.challenger(&trees).unwrap();
+            let response = keeper.respond(responder, &challenger.challenge());
+            let verdict = challenger.expect(kept).1.check(&response);
             assert!(matches!(verdict, Err(Error::CheckFailed("silent OT"))), "level {level}");
         }
     }
@@ -111,15 +130,15 @@ fn a_cheating_keeper_passes_only_by_guessing_the_puncture_and_then_knows_the_key
     for miss in [0, 1, 256] {
         let (keeper, mut responder, mut trees) = base.keeper();
         trees[SALT_LEN + (DEPTH - 2) * size_of::<Row>()] ^= 1;
-        let holder = base.holder(&trees).unwrap();
-        let guess = usize::from(holder.punctures[0][0] ^ miss) % (LEAVES / 2);
+        let holder = base.challenger(&trees).unwrap();
+        let guess = usize::from(holder.holder.punctures[0][0] ^ miss) % (LEAVES / 2);
         for (sums, pair) in responder.sums[0].iter_mut().zip(pairs()) {
             for leaf in [guess, guess + LEAVES / 2] {
                 sums[0] ^= Gf128::ONE.mask(leaf & pair == pair);
             }
         }
-        let verdict = holder.expect(&mut []).check(&keeper.respond(responder, &holder.challenge()));
-        assert_eq!(verdict.is_ok(), miss == 0);
+        let response = keeper.respond(responder, &holder.challenge());
+        assert_eq!(holder.expect(&mut []).1.check(&response).is_ok(), miss == 0);
     }
 }
 
@@ -148,16 +167,16 @@ fn punctures_that_need_different_leaves_have_different_sums() {
 fn the_coefficients_are_fresh() {
     let base = Base::new(4, 1);
     let trees = base.keeper().2;
-    let [first, second] = [(); 2].map(|()| base.holder(&trees).unwrap());
+    let [first, second] = [(); 2].map(|()| base.challenger(&trees).unwrap());
     assert_ne!(first.challenge[..16], second.challenge[..16]);
 }
 
 #[test]
 fn the_challenge_hides_the_punctures_under_the_mask() {
     let base = Base::new(5, 1);
-    let holder = base.holder(&base.keeper().2).unwrap();
+    let holder = base.challenger(&base.keeper().2).unwrap();
     let [seed, masked]: [Gf128; 2] = bytemuck::pod_read_unaligned(&holder.challenge());
-    let includes = holder.punctures.iter().flat_map(|punctures| {
+    let includes = holder.holder.punctures.iter().flat_map(|punctures| {
         pairs().flat_map(|pair| punctures.map(|leaf| Gf128::ONE.mask(usize::from(leaf) & pair == pair)))
     });
     let sum = dot(&includes.collect::<Vec<_>>(), &Prg::new(seed).blocks(45 * TREES));
@@ -181,10 +200,11 @@ fn trees_and_responses_of_another_length_are_refused() {
     let base = Base::new(7, 1);
     let (keeper, responder, trees) = base.keeper();
     for len in [0, SALT_LEN, trees.len() - 1] {
-        assert!(matches!(base.holder(&trees[..len]), Err(Error::Malformed(_))));
+        assert!(matches!(base.challenger(&trees[..len]), Err(Error::Malformed(_))));
     }
-    let holder = base.holder(&trees).unwrap();
-    assert!(holder.expect(&mut []).check(&keeper.respond(responder, &holder.challenge())[1..]).is_err());
+    let holder = base.challenger(&trees).unwrap();
+    let response = keeper.respond(responder, &holder.challenge());
+    assert!(holder.expect(&mut []).1.check(&response[1..]).is_err());
 }
 
 /// Both parties would agree on a weaker hash, or on none. So this follows the specification, with no
