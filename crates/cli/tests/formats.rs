@@ -4,6 +4,8 @@
 mod fleets;
 #[path = "formats/last_release.rs"]
 mod last_release;
+#[path = "formats/release_0_6.rs"]
+mod release_0_6;
 mod rig;
 
 use std::fs;
