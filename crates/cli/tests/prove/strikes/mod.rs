@@ -1,8 +1,8 @@
 //! A POST is struck at each of its steps by each kind of fault, through the command and the packages. Each run must end
 //! with a proof, a capture that gives one, or a bank that got nothing.
 //!
-//! The one exception is a notary or a relay that is lost once the request is sealed, and `gate` narrows that down. The
-//! seed picks the turn within each step. Set `STRIKES_SEED` to try others.
+//! The one exception is a notary, or the relay that carries the request, if that is lost once the request is sealed.
+//! `gate` narrows that down. The seed picks the turn within each step. Set `STRIKES_SEED` to try others.
 
 mod borrowers;
 
@@ -45,6 +45,13 @@ enum Fault {
     Overload,
 }
 
+impl Fault {
+    /// The node that it takes away from the borrower.
+    fn lost(self) -> Option<&'static str> {
+        if let Self::Dead(node) | Self::Frozen(node) | Self::Cut(node) = self { Some(node) } else { None }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     /// The borrower's message with this number is on its way to the notary, and the request hasn't left.
@@ -62,6 +69,8 @@ struct Course {
     messages: [usize; 2],
     last_turn: usize,
     requests: usize,
+    /// The relay that the borrower last sent a message to before the bank had the request, and that so carried it.
+    carrier: Option<&'static str>,
     cut: Option<&'static str>,
 }
 
@@ -94,12 +103,15 @@ impl Trial {
         Self { site: Site::start_at(&stage, port), stage, borrower, crowd: Vec::new() }
     }
 
-    /// The first notary and the first relay are reached through taps, which follow the `course`.
+    /// The first notary and both relays are reached through taps, which follow the `course`.
     fn ways(&self, course: &Shared) -> Ways {
         let through = |node: &'static str| {
             let course = course.clone();
             tap(self.stage.cluster.node(node).addr, move |Chunk { connection, from_client, length, turn }| {
                 let mut locked = course.lock().unwrap();
+                if node != NOTARY && from_client && length > MESSAGE && locked.requests == 0 {
+                    locked.carrier = Some(node);
+                }
                 if node == NOTARY
                     && connection == 0
                     && from_client
@@ -120,7 +132,7 @@ impl Trial {
         let address = |node| self.stage.cluster.node(node).addr.to_string();
         Ways {
             notaries: [through(NOTARY), address("notary-1")],
-            relays: [through(RELAY), address("relay-1")],
+            relays: [through(RELAY), through("relay-1")],
         }
     }
 
@@ -146,9 +158,8 @@ impl Trial {
                 (Ok(resume), Some(fault)) => {
                     // On a busy machine the spare may have sealed it, and the first notary counts no handshake. A relay
                     // carries it all the same.
-                    let is_relayed = course.lock().unwrap().requests > 0
-                        && matches!(fault, Fault::Dead(RELAY) | Fault::Frozen(RELAY) | Fault::Cut(RELAY));
-                    struck = Some(is_relayed || self.handshakes() > handshakes);
+                    let has_left = course.lock().unwrap().requests > 0 && fault.lost() == Some(RELAY);
+                    struck = Some(has_left || self.handshakes() > handshakes);
                     self.strike(fault, (&child, &course), resume);
                 }
                 _ => thread::sleep(Duration::from_millis(10)),
@@ -158,9 +169,9 @@ impl Trial {
         let ending = Ending::of(child);
         fault.inspect(|&fault| self.mend(fault));
 
-        let Course { requests, messages, .. } = *course.lock().unwrap();
-        eprintln!("{strike:?}, sealed by then: {struck:?}; {requests} requests; {ending:?}");
-        let is_loss = matches!(fault, Some(Fault::Dead(_) | Fault::Frozen(_) | Fault::Cut(_)));
+        let Course { requests, messages, carrier, .. } = *course.lock().unwrap();
+        eprintln!("{strike:?}, sealed by then: {struck:?}; {requests} requests by {carrier:?}; {ending:?}");
+        let is_loss = fault.and_then(Fault::lost).is_some_and(|node| node == NOTARY || carrier == Some(node));
         let may_be_lost = is_loss && struck == Some(true);
         match ending {
             Ending::Proof => assert_eq!(requests, 1),
