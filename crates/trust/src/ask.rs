@@ -1,14 +1,18 @@
 //! What a marketplace's page asks of a borrower's extension.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::jwt::{self, LAST_S, Purpose};
-use crate::{Error, Identity, PublicKey, RootKey, Trust};
+use crate::{Error, Identity, PublicKey, RootKey, Scope, Trust};
 
 const VERSION: u64 = 1;
 /// Room for the largest template, escaped and in Base64.
 const MAX_LEN: usize = 256 << 10;
+/// What one revoked key adds to a token: its hex digits, two quotes and a comma, in Base64, rounded up.
+const KEY_LEN: usize = (64 + 3) * 4 / 3 + 1;
 const MAX_ADDRESSES: usize = 64;
 const MAX_BIND_LEN: usize = 256;
 
@@ -46,12 +50,29 @@ pub struct OtherFleet {
 }
 
 impl Ask {
-    /// Signs it with a ticket issuer's key.
+    /// Signs it with a ticket issuer's key. It fails if no reader would take a token that long.
     pub fn sign(&self, issuer: &Identity) -> Result<String, Error> {
         self.check()?;
         let mut claims = json!(self);
         claims["version"] = VERSION.into();
-        jwt::sign(Purpose::Ask, issuer, &claims)
+        let token = jwt::sign(Purpose::Ask, issuer, &claims)?;
+        (token.len() <= MAX_LEN).then_some(token).ok_or(Error::Invalid("an ask has at most 256 KiB"))
+    }
+
+    /// Signs it with as many of the revoked keys of `fleets` as fit. Stolen keys come first, and of each kind every
+    /// fleet's latest, which the reader's own trust files are the likeliest to lack.
+    pub fn sign_with_revoked(mut self, issuer: &Identity, fleets: &[Trust]) -> Result<String, Error> {
+        let mut ranked = BTreeSet::new();
+        for (age, revocation) in fleets.iter().flat_map(|fleet| fleet.revocations().iter().rev().enumerate())
+        {
+            ranked.insert((revocation.scope == Scope::Retired, age, revocation.key));
+        }
+        // The list's own name and brackets take less than one more key.
+        let room = ((MAX_LEN - self.sign(issuer)?.len()) / KEY_LEN).saturating_sub(1);
+        let mut listed = BTreeSet::new();
+        self.revoked
+            .extend(ranked.into_iter().map(|(.., key)| key).filter(|key| listed.insert(*key)).take(room));
+        self.sign(issuer)
     }
 
     /// Checks that one of `trust`'s issuers signed `token` for a page at `origin`, and that it holds at `now_ms`.
@@ -136,6 +157,28 @@ mod tests {
         let stranger = Trust::new(RootKey::from_bytes([9; 32]));
         assert_eq!(Ask::verify(&token, &stranger, ORIGIN, 0), Err(Error::ForeignRoot));
         assert!(Ask { expires_s: 1_800_000_000_000, ..ask() }.sign(&fleet.issuer).is_err());
+    }
+
+    #[test]
+    fn an_ask_can_be_read_however_many_keys_are_revoked_and_keeps_the_stolen_and_the_latest() {
+        let fleet = Fleet::new();
+        let keys = Vec::from_iter((0..3100).map(|_| crate::SecretKey::generate().public()));
+        let scope = |at| if at == 0 { Scope::FromIndex(0) } else { Scope::Retired };
+        let revoke = |at: usize| fleet.root.sign_revocation("pod", keys[at], scope(at)).unwrap();
+        let mut trust = Trust::new(fleet.root.key());
+        let revoked = |template: usize, trust: &Trust| {
+            let ask = Ask { template: " ".repeat(template), ..ask() };
+            let token = ask.sign_with_revoked(&fleet.issuer, std::slice::from_ref(trust))?;
+            Ok(Ask::verify(&token, trust, ORIGIN, 0).unwrap().revoked)
+        };
+        trust.add_revocations((0..3).map(revoke)).unwrap();
+        assert_eq!(revoked(2, &trust), Ok(vec![keys[0], keys[2], keys[1]]));
+        trust.add_revocations((3..keys.len()).map(revoke)).unwrap();
+        for (template, least) in [(2, 2800), (100_000, 1400)] {
+            let revoked = revoked(template, &trust).unwrap();
+            assert!(revoked.len() > least && revoked[..3] == [keys[0], keys[3099], keys[3098]]);
+        }
+        assert_eq!(revoked(MAX_LEN, &trust), Err(Error::Invalid("an ask has at most 256 KiB")));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A marketplace's ask: signing it on the back end, and reading it in the extension.
 
 use blindnotary_flow::SignedAsk;
-use blindnotary_trust::{self as trust, Ask, Identity, OtherFleet, PublicKey, SecretKey, Ticket};
+use blindnotary_trust::{self as trust, Ask, Identity, OtherFleet, PublicKey, SecretKey, Ticket, Trust};
 use serde::Deserialize;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
@@ -33,15 +33,22 @@ pub fn sign_ask(settings: &str) -> Result<String, Failure> {
         return Err(usage("an extension runs only signed templates; see `blindnotary template sign`"));
     }
     let fleets = settings::fleets(unsigned.trust.as_deref().unwrap_or_default())?;
-    let revoked = fleets.iter().flat_map(|fleet| fleet.revocations()).map(|revocation| revocation.key);
-    sign(unsigned, revoked.collect()).map_err(usage)
+    sign(unsigned, &fleets).map_err(usage)
 }
 
-fn sign(unsigned: AskOptions, revoked: Vec<PublicKey>) -> Result<String, trust::Error> {
+fn sign(unsigned: AskOptions, fleets: &[Trust]) -> Result<String, trust::Error> {
     let AskOptions { template, bind, origin, notaries, relays, .. } = unsigned;
     let expires_s = now_ms() / 1000 + unsigned.valid_for_seconds.map_or(LIFETIME_S, u64::from);
-    let mut ask =
-        Ask { template, bind, origin, notaries, relays, other_fleets: Vec::new(), revoked, expires_s };
+    let mut ask = Ask {
+        template,
+        bind,
+        origin,
+        notaries,
+        relays,
+        other_fleets: Vec::new(),
+        revoked: Vec::new(),
+        expires_s,
+    };
     let mut other_tickets = Vec::new();
     for IssuingFleet { issuer, tenant, notaries } in unsigned.other_fleets.unwrap_or_default() {
         let issuer = issuer.identity()?;
@@ -50,7 +57,8 @@ fn sign(unsigned: AskOptions, revoked: Vec<PublicKey>) -> Result<String, trust::
     }
     let issuer = unsigned.issuer.identity()?;
     let ticket = Ticket::mint(&issuer, &unsigned.tenant, expires_s)?;
-    Ok(json!(SignedAsk { ask: ask.sign(&issuer)?, ticket, other_tickets: Some(other_tickets) }).to_string())
+    let ask = ask.sign_with_revoked(&issuer, fleets)?;
+    Ok(json!(SignedAsk { ask, ticket, other_tickets: Some(other_tickets) }).to_string())
 }
 
 #[derive(Deserialize)]
