@@ -120,6 +120,28 @@ fn an_init_or_enroll_that_failed_at_any_file_can_be_repeated() {
     }
 }
 
+/// A certificate that no host has would count as a host that the restore leaves behind.
+#[test]
+fn an_enroll_that_is_repeated_as_it_was_typed_leaves_one_certificate() {
+    let enroll = "enroll --dir fleet --role replica --name r --seat";
+    for (file, seat) in [("identity.key", 0), ("identity.cert", 0), ("node.toml", 0), ("node.toml", 1)] {
+        let temporary = tempfile::tempdir().unwrap();
+        let (dir, fleet) = (temporary.path(), temporary.path().join("fleet"));
+        succeed(dir, INIT);
+        let folder = fleet.join("nodes/r");
+        fs::create_dir_all(folder.join(file)).unwrap();
+        assert_eq!(blindnotary(dir, &format!("{enroll} 0")).code, 1, "{file}");
+        fs::remove_dir_all(folder.join(file)).unwrap();
+        succeed(dir, &format!("{enroll} {seat}"));
+
+        let own = blindnotary_net::Credentials::load(&folder, Role::Replica).unwrap().certificate().clone();
+        let all = blindnotary_net::FleetDir::load(&fleet).unwrap().certificates(|it| it.name() == "r");
+        assert_eq!(all.len(), 1 + seat, "{file}");
+        assert_eq!(Vec::from_iter(all.iter().filter(|it| it.key() == own.key())), [&own]);
+        assert_eq!(fs::read_dir(fleet.join(".enrolling")).unwrap().count(), 0);
+    }
+}
+
 #[test]
 fn an_init_that_lacks_only_its_last_file_can_be_repeated() {
     let temporary = tempfile::tempdir().unwrap();

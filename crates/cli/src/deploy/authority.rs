@@ -364,14 +364,21 @@ impl Authority {
         name: &str,
         given: Option<PublicKey>,
         out: &Path,
-        certify: impl FnOnce(&Root, PublicKey) -> Result<Certificate, blindnotary_trust::Error>,
+        certify: impl Fn(&Root, PublicKey) -> Result<Certificate, blindnotary_trust::Error>,
     ) -> Result<Enrolment, Failure> {
-        let secret = SecretKey::generate();
-        let certificate = certify(&self.root, given.unwrap_or(secret.public())).map_err(unsigned)?;
+        let certified = |secret: SecretKey| {
+            certify(&self.root, given.unwrap_or(secret.public())).map(|it| (secret, it)).map_err(unsigned)
+        };
+        // A second key would leave a certificate that no host has, and a restore would wait for that host. But one key
+        // mustn't get two seats or roles.
+        let earlier = Credentials::read_certificate(&record(&self.fleet, name)).ok();
+        let repeated = Enrolment::unfinished_key(&self.fleet, name).map(certified).transpose()?;
+        let repeated = repeated.filter(|(_, certificate)| Some(certificate) == earlier.as_ref());
+        let (secret, certificate) = repeated.map_or_else(|| certified(SecretKey::generate()), Ok)?;
         if !Enrolment::is_free(&self.fleet, name) {
             return Err(name_taken(name));
         }
-        let enrolment = Enrolment::begin(&self.fleet, name, out)?;
+        let enrolment = Enrolment::begin(&self.fleet, &certificate, given.is_none().then_some(&secret), out)?;
         Credentials::write_certificate(&record(&self.fleet, name), &certificate)?;
         if given.is_none() {
             disk::write_key(&out.join(Credentials::KEY_FILE), &secret)?;

@@ -5,8 +5,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use blindnotary_net::{Credentials, FileError, FleetDir, disk};
-use blindnotary_trust::{Cluster, Root};
+use blindnotary_net::{
+    Credentials, FileError, FleetDir,
+    disk::{self, Existing},
+};
+use blindnotary_trust::{Certificate, Cluster, Root, SecretKey};
 
 use super::authority::{Location, record};
 use crate::failure::Failure;
@@ -34,7 +37,7 @@ pub(super) fn founder(location: &Location, wanted: &Cluster) -> Option<Root> {
         .then_some(root)
 }
 
-/// A file that exists from before a member's first file is written until after its last.
+/// A file that exists from before a member's first file is written until after its last. It holds the member's new key.
 #[must_use]
 pub(super) struct Enrolment(PathBuf);
 
@@ -48,20 +51,34 @@ impl Enrolment {
         !record(fleet, name).exists() || Self::path(fleet, name).exists()
     }
 
-    /// Deletes the key that an unfinished one has left in `out`. Its certificate is kept, so that `revoke` reaches it.
-    pub fn begin(fleet: &FleetDir, name: &str, out: &Path) -> Result<Self, Failure> {
-        let key = out.join(Credentials::KEY_FILE);
+    /// The key that an unfinished one has made.
+    pub fn unfinished_key(fleet: &FleetDir, name: &str) -> Option<SecretKey> {
+        disk::read_key(&Self::path(fleet, name)).ok()
+    }
+
+    /// Deletes the key that an unfinished one has left in `out`. Its certificate is kept, so that `revoke` reaches it,
+    /// unless that is `certificate` itself.
+    pub fn begin(
+        fleet: &FleetDir,
+        certificate: &Certificate,
+        secret: Option<&SecretKey>,
+        out: &Path,
+    ) -> Result<Self, Failure> {
+        let (name, key) = (certificate.name(), out.join(Credentials::KEY_FILE));
         if let Ok(earlier) = Credentials::read_certificate(&record(fleet, name)) {
-            Credentials::write_certificate(
-                &record(fleet, &format!("{name}+{}", earlier.node_id())),
-                &earlier,
-            )?;
+            if earlier != *certificate {
+                let aside = record(fleet, &format!("{name}+{}", earlier.node_id()));
+                Credentials::write_certificate(&aside, &earlier)?;
+            }
             if disk::read_key(&key).is_ok_and(|secret| secret.public() == earlier.key()) {
                 fs::remove_file(&key).map_err(FileError::at(&key))?;
             }
         }
         let path = Self::path(fleet, name);
-        disk::write_text(&path, "")?;
+        let pem = secret.map(SecretKey::to_pem).unwrap_or_default();
+        disk::create_folder(disk::parent(&path))
+            .and_then(|()| disk::write(&path, pem.as_bytes(), 0o600, Existing::Replace))
+            .map_err(FileError::at(&path))?;
         Ok(Self(path))
     }
 
