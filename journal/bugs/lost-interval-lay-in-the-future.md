@@ -1,4 +1,4 @@
-# After a restore from a backup whose log time was ahead, `log recover` refused honest proofs (open)
+# After a restore from a backup whose log time was ahead, `log recover` refused honest proofs
 
 **Found by** a model that tested the operator's tools.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The interval begins at the copy's log time, and the reset was lost with the proof.
 
-**Why it stays.** Nothing that survives says when the lost history reset its time. A wider interval would be a guess that admits more forged dates, so the root key's holder must declare it.
+**Fix.** The interval begins at the last session that survived, and passes over sessions that a later reset shows to be misdated. Notaries admit none while log time is far off. A restore from an archive already took its time so.
 
-**What is fixed.** A restore from an archive now takes its time from the last session among the entries, and notaries admit none while log time is far off. So the bug is left only for a replica's data folder, and for a copy with sessions that were themselves dated ahead. `a_restore_from_an_archive_whose_log_time_was_ahead_counts_every_later_session_as_lost` shows that.
+**Wrong guess.** We first held that a wider interval would admit more forgeries. But it admits no more signers: keys that the log had revoked before the loss are refused at any date.
 
-**Test,** expected to fail: `known_issue_a_backup_whose_log_time_was_ahead_gives_a_lost_interval_in_the_future`.
+**Still open.** If the notaries' clocks were ahead too, and the true time has passed their sessions by the restore, nothing tells that from a quiet log. `--since` is then the operator's word.
+
+**Tests.** `a_backup_whose_log_time_was_ahead_gives_a_lost_interval_that_begins_at_its_last_true_session`, and for the rest `known_issue_misdated_sessions_hide_a_lost_interval_if_the_true_time_has_passed_them`.

@@ -1,14 +1,22 @@
 //! The losses that the log has noted. They are read from the index of keys, so a snapshot needn't hold them.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
-use blindnotary_log_client::{ID_LIFETIME, Subject, protocol::lost::LostInterval};
+use blindnotary_log_client::{ID_LEAD, ID_LIFETIME, Subject, protocol::lost::LostInterval};
+use blindnotary_trust::Entry;
 
 use super::Ledger;
 use crate::{
     judge::History,
-    store::segment::{LOSS_TIMES, TIME_RESET, numbers_of},
+    store::{
+        archive::GROUP,
+        files::unless_damaged,
+        segment::{LOSS_TIMES, TIME_RESET, numbers_of},
+    },
 };
+
+/// How many entries before a loss are read for their last session. Anyone may ask for that.
+const MAX_SEARCHED: u64 = 1 << 12;
 
 impl Ledger {
     /// Every loss, oldest first.
@@ -24,10 +32,44 @@ impl Ledger {
                     .map_err(|error| failure = Some(error))
                     .is_ok_and(|it| it.is_some_and(|(at, _)| at < index))
             });
-            let since_ms = from_ms.saturating_sub(ID_LIFETIME.as_millis() as u64);
+            let since_ms = self.last_alive_ms(index, from_ms)?.saturating_sub(ID_LIFETIME.as_millis() as u64);
             failure.map_or(Ok(LostInterval { since_ms, until_ms: to_ms, revocations: earlier as u64 }), Err)
         };
         losses.into_iter().map(interval).collect()
+    }
+
+    /// When the log last went on after a loss, or 0.
+    pub fn last_loss_ms(&self) -> io::Result<u64> {
+        Ok(self.rows(LOSS_TIMES)?.into_iter().max().map_or(0, |([_, to_ms], _)| to_ms))
+    }
+
+    /// A time that had truly come by the end of what survived the loss at `index`. Log time was `from_ms` then, but it
+    /// may have been ahead, and the lost history may have reset it. Notaries admit no session at such a time.
+    fn last_alive_ms(&self, index: u64, from_ms: u64) -> io::Result<u64> {
+        let later = self.rows(TIME_RESET)?.into_iter().filter(|(_, at)| *at > index);
+        let most_ms = later.map(|([_, to_ms], _)| to_ms).fold(from_ms, u64::min);
+        let mut end = index;
+        while end > index.saturating_sub(MAX_SEARCHED) {
+            let start = end.saturating_sub(1 << GROUP);
+            // Damage to an old file must hold up no recovery.
+            let Some(entries) = unless_damaged(self.entries(start..end), &mut BTreeSet::new())? else {
+                break;
+            };
+            let sessions = entries.iter().filter_map(|entry| match entry {
+                Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => {
+                    Some(session.time_ms())
+                }
+                _ => None,
+            });
+            // A session may be dated a little ahead of log time.
+            let last_ms =
+                sessions.filter(|ms| *ms <= most_ms.saturating_add(ID_LEAD.as_millis() as u64)).max();
+            if let Some(last_ms) = last_ms {
+                return Ok(last_ms.min(most_ms));
+            }
+            end = start;
+        }
+        Ok(most_ms)
     }
 
     /// The index of the last loss among the first `size` entries.

@@ -67,21 +67,48 @@ fn each_loss_knows_the_revocations_before_it() {
         Entry::Revocation(Box::new(fleet.root.revoke(member.certificate(), Scope::Retired)))
     };
     let entries = [revoked(), loss(1, NOW - 5, NOW), revoked(), revoked(), loss(2, NOW - 5, NOW), revoked()];
-    let since_ms = NOW - 5 - ID_LIFETIME.as_millis() as u64;
+    let since_ms = NOW - 9_000 - ID_LIFETIME.as_millis() as u64;
     let expected = [1, 3].map(|revocations| LostInterval { since_ms, until_ms: NOW, revocations });
     at_every_age(&fleet, &entries, |ledger| assert_eq!(ledger.lost_intervals().unwrap(), expected));
 }
 
 /// The backup was taken while log time was two hours ahead. The lost history had reset that, and then logged a session.
 #[test]
+fn a_backup_whose_log_time_was_ahead_gives_a_lost_interval_that_begins_at_its_last_true_session() {
+    let (fleet, ahead_ms) = (Fleet::new(), NOW + 7_200_000);
+    let reset = Entry::TimeReset { from_ms: ahead_ms, to_ms: NOW + 3_600_000 };
+    let misdated = Entry::Commitment { session: fleet.session(ahead_ms), digest: [1; 32] };
+    for entries in [
+        vec![loss(1, ahead_ms, ahead_ms)],
+        vec![loss(1, ahead_ms, ahead_ms), reset.clone()],
+        vec![misdated, loss(1, ahead_ms, ahead_ms), reset],
+    ] {
+        assert_eq!(
+            interval_after_a_leap(&fleet, ahead_ms, &entries).since_ms,
+            NOW - ID_LIFETIME.as_millis() as u64
+        );
+    }
+}
+
+/// Nothing that survives tells this from a log that was quiet for two hours.
+#[test]
 #[should_panic(expected = "the lost interval holds the lost session")]
-fn known_issue_a_backup_whose_log_time_was_ahead_gives_a_lost_interval_in_the_future() {
-    let true_ms = NOW - 7_200_000;
-    let entries = [loss(1, NOW, NOW), Entry::TimeReset { from_ms: NOW, to_ms: true_ms }];
-    at_every_age(&Fleet::new(), &entries, |ledger| {
-        let since_ms = ledger.lost_intervals().unwrap()[0].since_ms;
-        assert!(since_ms <= true_ms - 60_000, "the lost interval holds the lost session");
-    });
+fn known_issue_misdated_sessions_hide_a_lost_interval_if_the_true_time_has_passed_them() {
+    let (fleet, ahead_ms) = (Fleet::new(), NOW + 7_200_000);
+    let misdated = Entry::Commitment { session: fleet.session(ahead_ms), digest: [1; 32] };
+    let interval = interval_after_a_leap(&fleet, ahead_ms, &[misdated, loss(1, ahead_ms, ahead_ms)]);
+    assert!(interval.since_ms <= NOW + 60_000, "the lost interval holds the lost session");
+}
+
+/// The first lost interval of a log that has a session at `NOW`, and then `entries` at the time `ahead_ms`.
+fn interval_after_a_leap(fleet: &Fleet, ahead_ms: u64, entries: &[Entry]) -> LostInterval {
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(fleet, dir.path(), 4);
+    ledger.advance(NOW);
+    commit(fleet, &ledger, NOW).unwrap();
+    ledger.advance(ahead_ms);
+    entries.iter().for_each(|entry| _ = ledger.apply(entry).unwrap().unwrap());
+    ledger.lost_intervals().unwrap().remove(0)
 }
 
 #[test]
