@@ -6,7 +6,7 @@ Some losses and halts have no fix. Each argument here has one form: two runs loo
 
 In run A the log confirms an entry, everything stops, and every disk goes back to a snapshot from before the entry. In run B everything stops at that snapshot, and stays off for as long. Every byte and every clock is then the same. The log must resume in B, which is a power cut, so it resumes in A.
 
-Noting a `loss` at every outage would keep a lost session from a second commitment. But it would rename the log for every monitor at each power cut, and would save no entry. Only memory elsewhere shows the loss, and each kind stops the log or raises the alarm when it arrives: a notary's checkpoint, a roster's proof, a later disk, an unfinished catch-up, a backup, an audit's folder, and `log check` of a proof.
+Noting a `loss` at every outage would keep a lost session from a second commitment. But it would rename the log for every monitor at each power cut, and would save no entry. Only memory elsewhere shows the loss, and each kind stops the log or raises the alarm when it arrives: a notary's checkpoint, a roster's proof, a later disk, an unfinished catch-up, [an archiver](bugs/archiver-let-a-rolled-back-log-go-on.md), a backup, an audit's folder, and `log check` of a proof.
 
 The same holds for a notary that ran on but reaches no replica, or that runs 0.4.0 and keeps no checkpoint: to the replicas that is run B. If all of a checkpoint's signers have left, it looks just like one forged with their discarded keys.
 

@@ -9,7 +9,7 @@ use blindnotary_net::Credentials;
 use blindnotary_trust::{Attestation, Entry, Role, SessionId, SigningKey, Trust, canonical};
 use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};
 use serde_json::{Value, json};
-use testbed::{Route, copy_folder, link::Direction};
+use testbed::{Archiver, Route, copy_folder, link::Direction};
 use tokio::time::Instant;
 
 const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
@@ -402,6 +402,19 @@ async fn a_notary_that_ran_on_stops_a_log_whose_disks_all_went_back_and_status_n
 }
 
 #[tokio::test]
+async fn an_archiver_stops_a_log_whose_disks_all_went_back_though_it_has_restarted_with_the_notary() {
+    let mut stage = backed_up().await;
+    let size = prove(&stage, "page.proof").await.receipt.index + 1;
+    let follow = |stage: &Stage| Archiver::start(&stage.cluster, stage.cluster.command(), "archive").unwrap();
+    follow(&stage).await_size(size).unwrap();
+    lose_unnoticed(&mut stage, "backup").await;
+    let _archiver = follow(&stage);
+    for replica in REPLICAS {
+        until("it has noticed", async || stage.get(replica, "/readyz").contains("were rolled back")).await;
+    }
+}
+
+#[tokio::test]
 async fn one_backup_of_a_running_log_restores_it_and_a_later_one_gives_back_the_rest() {
     let mut stage = Stage::new(1, &[]);
     prove(&stage, "early.proof").await;
@@ -672,6 +685,38 @@ async fn an_unconfirmed_attestation_is_taken_with_its_commitment_if_the_operator
     recover(&stage, "lost-0 --unconfirmed").ok();
     assert_eq!(stage.kinds(session), ["recovered_commitment", "recovered_attestation"]);
     log(&stage, "check page.proof").ok();
+}
+
+/// The notary has signed two digests for one session. The first is in a folder that doesn't know it to be confirmed.
+#[tokio::test]
+#[should_panic(expected = "the confirmed digest comes back")]
+async fn known_issue_an_unconfirmed_attestation_that_was_taken_keeps_the_confirmed_one_out() {
+    let mut stage = backed_up().await;
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    stop_and_copy(&mut stage, "backup").await;
+    let key = SigningKey::generate_strict(notary.identity());
+    let mut session = None;
+    for (digest, name) in [([9; 32], "false"), (CONFIRMED, "true")] {
+        roll_back(&stage, "backup", 0..3);
+        start_log(&mut stage).await;
+        let mint = || SessionId::mint(WallClock::default().now_ms(), notary.certificate().node_id());
+        let (client, session) =
+            (LogClient::connect(&stage.config.replicas, &notary), *session.get_or_insert_with(mint));
+        let registration = Entry::KeyRegistered(key.certificate().clone().into());
+        for entry in [registration, Entry::Commitment { session, digest }, key.attest(session, digest)] {
+            client.append(&entry, Instant::now() + PATIENCE).await.unwrap();
+        }
+        drop(client);
+        stop_and_copy(&mut stage, name).await;
+    }
+    fs::remove_file(stage.cluster.path("false-0/seen")).ok();
+    copy_folder(&stage.cluster.path("backup-0/entries"), &stage.cluster.path("false-0/entries")).unwrap();
+    adopt_everywhere(&stage.cluster, &stage.cluster.path("backup-0"), &[]);
+    start_log(&mut stage).await;
+
+    assert_eq!(counts(&recover(&stage, "false-0 --unconfirmed").ok()), [1, 1]);
+    recover(&stage, "true-0 --unconfirmed");
+    assert_eq!(committed(&stage, session.unwrap()).await, Some(CONFIRMED), "the confirmed digest comes back");
 }
 
 /// Whether a retired replica's date still refuses a session, once that is recovered from a list that a replica kept.

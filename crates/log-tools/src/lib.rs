@@ -31,7 +31,8 @@ mod witnesses;
 
 pub use adopt::{Description, adopt, describe};
 pub use archive::{
-    Archive, ArchiveError, Archived, Archiver, Share, Source, TURN, fetch_for_restore, fetch_to_join,
+    Archive, ArchiveError, Archived, Archiver, Reminder, Share, Source, TURN, fetch_for_restore,
+    fetch_to_join,
 };
 pub use audit::{Audit, AuditError, audit, audit_archive, audit_from, audit_with};
 pub use compare::{Comparison, compare};

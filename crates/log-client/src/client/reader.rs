@@ -224,6 +224,12 @@ impl Reader {
         }
     }
 
+    /// Shows the replica a checkpoint of any age. If its log should have that and doesn't, it stops confirming. Up to
+    /// release 0.6.0 a replica takes none from a reader.
+    pub async fn show(&self, signed: &Signed) {
+        self.remote.call(&Request::Confirmed(signed.clone().into()), PATIENCE).await.ok();
+    }
+
     /// The replica's own tree head, and the latest cosigned one that it has. Neither is verified.
     pub async fn heads(&self) -> Result<(Checkpoint, Option<Signed>), LogError> {
         match self.ask(Request::Heads).await? {

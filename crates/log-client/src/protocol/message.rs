@@ -124,7 +124,7 @@ pub enum Request<P: Peering = Outside> {
     /// A notary of release 0.5.0 asks whether the log takes attestations that have a key digest. It always does.
     KeyDigests,
     Poll(Poll),
-    /// A checkpoint that another replica has found to be lost. If this one lacks it too, it stops confirming.
+    /// A checkpoint that another replica has found to be lost, or that an archive holds. A replica that lacks it stops confirming.
     Confirmed(Box<Signed>),
     /// What a backup needs besides the entries.
     RestorePoint,

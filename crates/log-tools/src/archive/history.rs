@@ -57,6 +57,11 @@ impl History {
         self.pieces.iter().filter(|name| self.used.iter().any(|other| other.replaces(name)))
     }
 
+    /// Whether release 0.6.0 would take it to end earlier, since it sees none of the pieces that reach its end.
+    pub fn has_hidden_end(&self) -> bool {
+        self.pieces.iter().filter(|name| name.end == self.prefix.size()).all(PieceName::crosses)
+    }
+
     /// Where the next piece should start, if it ends at `end`. It takes in only pieces that are no longer than what
     /// follows them, so an entry is sent a few times at most.
     pub fn next_start(&self, end: u64) -> u64 {

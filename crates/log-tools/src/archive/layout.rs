@@ -166,6 +166,11 @@ impl PieceName {
         self.start.is_multiple_of(SEGMENT)
     }
 
+    /// Whether it reaches a segment's end. Release 0.6.0 passes over such a piece in silence.
+    pub fn crosses(&self) -> bool {
+        self.start >> HEIGHT != self.end >> HEIGHT
+    }
+
     /// Whether it makes `other` needless. No two pieces replace each other, so writers never delete each other's last.
     pub fn replaces(&self, other: &Self) -> bool {
         let [own, theirs] =

@@ -7,11 +7,13 @@
 //! | [`history`], [`shelf`] | put them together, and choose a history to restore |
 //! | [`unpack`], [`strays`] | make a data folder of a history, and read the objects that are in none |
 //! | [`reread`] | looks for damage |
+//! | [`reminder`] | stops a log that has gone back behind it |
 
 mod history;
 mod layout;
 mod point;
 mod prefix;
+mod reminder;
 mod reread;
 mod seal;
 mod shelf;
@@ -43,6 +45,7 @@ use self::{
 };
 pub use self::{
     point::Source,
+    reminder::Reminder,
     reread::{Share, TURN},
     unpack::{fetch_for_restore, fetch_to_join},
     writer::{Archived, Archiver},

@@ -407,21 +407,49 @@ async fn junk_under_a_pieces_name_has_the_entries_stored_again_only_once() {
     assert_ne!(archiver.step(&sources).await.unwrap().sent, 0);
 }
 
-/// Release 0.6.0 passes over a piece that reaches a segment's end, and so takes the archive to end before it.
+/// Release 0.6.0 passes over a piece that reaches a segment's end. It reports any other that it can't use.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "an earlier release sees that the archive goes on")]
-async fn known_issue_an_earlier_release_overlooks_a_last_piece_that_crosses_a_segments_end() {
+async fn an_earlier_release_sees_that_an_archive_goes_on_past_a_segments_end() {
     let (dir, root) = (tempfile::tempdir().unwrap(), Root::new(SecretKey::generate(), "test", 1).unwrap());
     let (keys, addresses) = start_under(&root, dir.path(), 1, SEGMENT).await;
-    let (source, place) = (Source::from(Reader::new(&addresses[0], root.key())), dir.path().join("archive"));
-    let archiver = Archiver::new(place.to_str().unwrap(), root.key()).unwrap().deferring();
-    for size in [SEGMENT - 5, SEGMENT + 1] {
-        archiver.extend_to(point_at(&source, &keys[0], size).await, &source.reader, false).await.unwrap();
+    let source = Source::from(Reader::new(&addresses[0], root.key()));
+    for end in [SEGMENT, SEGMENT + 1] {
+        let place = dir.path().join(end.to_string());
+        let start = || Archiver::new(place.to_str().unwrap(), root.key()).unwrap().deferring();
+        let step = async |archiver: &Archiver, size| {
+            let point = point_at(&source, &keys[0], size).await;
+            let sent = archiver.extend_to(point, &source.reader, false).await.unwrap().sent;
+            archiver.tidy().await.unwrap();
+            sent
+        };
+        let last_seen = async || {
+            let names = Archive::new(place.to_str().unwrap(), root.key()).unwrap().list_pieces(None).await;
+            names.unwrap()["founded"]
+                .iter()
+                .copied()
+                .rfind(|it| it.start >> HEIGHT == it.end >> HEIGHT)
+                .unwrap()
+        };
+        let is_whole = async || {
+            let shelf = Shelf::open(&place, root.key()).await.unwrap();
+            let unpacked = shelf.unpack(0, tempfile::tempdir().unwrap().path()).await.unwrap();
+            (shelf.harm, unpacked.shortfall, unpacked.size) == (None, None, end)
+        };
+        let archiver = start();
+        step(&archiver, SEGMENT - 5).await;
+        step(&archiver, end).await;
+        assert!(last_seen().await.end == end && is_whole().await);
+        assert_eq!(step(&archiver, end).await, 0);
+
+        // A crash between a step's two objects leaves this.
+        fs::remove_file(place.join(last_seen().await.path("founded"))).unwrap();
+        let heir = start();
+        step(&heir, end).await;
+        assert!(last_seen().await.end == end && is_whole().await);
+
+        heir.store_segment().await.unwrap();
+        step(&heir, end).await;
+        assert!(last_seen().await.end == end && is_whole().await);
+        assert_eq!(step(&heir, end).await, 0);
     }
-    let names = Archive::new(place.to_str().unwrap(), root.key()).unwrap().list_pieces(None).await.unwrap();
-    let seen = names["founded"]
-        .iter()
-        .filter(|name| name.start >> HEIGHT == name.end >> HEIGHT)
-        .map(|name| name.end);
-    assert_eq!(seen.max(), Some(SEGMENT + 1), "an earlier release sees that the archive goes on");
 }

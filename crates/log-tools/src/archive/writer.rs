@@ -190,7 +190,8 @@ impl Archiver {
             saved.size >= held && (tree.size > held || now > before)
         };
         let needs_whole = history.harm.is_some() || step.prefix.held_start() > history.prefix.held_start();
-        let is_due = history.point.as_ref().is_none_or(is_news) || needs_whole && saved.size >= held;
+        let needs_piece = needs_whole || history.has_hidden_end();
+        let is_due = history.point.as_ref().is_none_or(is_news) || needs_piece && saved.size >= held;
         let fetch = async {
             step.check_continues(&history, tree).await?;
             if is_due { step.fetch(saved, tree).await } else { Ok(()) }
@@ -238,6 +239,17 @@ impl Archiver {
         self.is_in_doubt.store(false, Relaxed);
         let (checkpoint, epoch) = (signed.checkpoint, signed.cosignatures.origin.epoch());
         Ok(Archived { checkpoint, ends_ms, epoch, copied, sent })
+    }
+
+    pub(super) fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// The folder of the history that the last step read back, and that history's checkpoint.
+    pub(super) fn last_end(&self) -> Option<(String, Signed)> {
+        let last = self.last.lock();
+        let (folder, history) = last.as_ref()?;
+        Some((folder.clone(), history.furthest.clone()?))
     }
 
     /// Stores the segment that a step has filled and left, if one has. Gives the number of bytes.
@@ -457,10 +469,19 @@ impl Step<'_> {
         // A piece that begins with a segment says that all earlier segments are stored.
         let start = start - u64::from(prefix.unstored().is_some() && start == prefix.tail_start());
         let name = PieceName { end: tree.size, start, after: short(tree.root), random: rand::random() };
+        let encode = |start: u64, keys| {
+            let piece =
+                Piece { base: prefix.base(), leaves: prefix.leaves(start..tree.size), point: point.clone() };
+            piece.encode(&Footing { peaks: prefix.peaks(start), keys })
+        };
         let keys = keys_in(&prefix.leaves(history.start_before(start)..start));
-        let footing = Footing { peaks: prefix.peaks(start), keys };
-        let piece = Piece { base: prefix.base(), leaves: prefix.leaves(start..tree.size), point };
-        self.put(&name.path(folder), piece.encode(&footing)).await
+        // Release 0.6.0 sees this empty piece and not the entries before it, so it says that its copy is cut short.
+        let empty =
+            name.crosses().then(|| (PieceName { start: tree.size, ..name }, encode(tree.size, Vec::new())));
+        for (name, bytes) in [(name, encode(start, keys))].into_iter().chain(empty) {
+            self.put(&name.path(folder), bytes).await?;
+        }
+        Ok(())
     }
 
     async fn put(&mut self, name: &str, bytes: Vec<u8>) -> Result<(), ArchiveError> {

@@ -1,6 +1,7 @@
 //! Stops a log that lacks entries which a quorum has signed for, as after every holder's disk was rolled back.
 //!
 //! No disk shows that loss. But a notary that ran on has its receipts, and shows each leader their latest checkpoint.
+//! An archiver shows every replica the archive's.
 //! Every replica judges that for itself, and only after a new commit, so one that merely lags raises no alarm.
 //! The proof of a change of seats is such a checkpoint too, and outlasts every restart.
 
@@ -85,6 +86,22 @@ pub(super) async fn answer(
 async fn hear(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed, signed_ms: u64) {
     let _judging = core.rollback.judging.read().await;
     judge(core, issuer, folder, shown, signed_ms).await;
+}
+
+/// Judges a checkpoint of any age from a caller without a certificate, such as an archiver. It can hold up only the
+/// first signature after a start, and only with a genuine checkpoint.
+pub(super) async fn hear_stranger(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed) {
+    let _judging = match core.caught_up.get() {
+        Some(_) => None,
+        None if is_genuine(core, &shown) => Some(core.rollback.judging.read().await),
+        None => return,
+    };
+    while core.caught_up.get().is_none() {
+        sleep(RETRY).await;
+    }
+    if lacks(core, &shown, LONG_AGO).await == Some(true) && is_genuine(core, &shown) {
+        judge(core, issuer, folder, shown, LONG_AGO).await;
+    }
 }
 
 /// Judges each proof that a roster has begun.
@@ -249,7 +266,7 @@ fn is_given_up(
     let Some(mut loss) = ledger.last_loss(size)?.filter(|last| Some(*last) != restore) else {
         return Ok(false);
     };
-    let declared_ms = ledger.lost_intervals()?.last().map_or(0, |last| last.until_ms);
+    let declared_ms = ledger.last_loss_ms()?;
     // A tree that went on from the last declaration would be later than that, and longer.
     if origin == Origin::Founded || signed_ms < declared_ms || theirs <= loss + 1 {
         return Ok(true);

@@ -216,3 +216,16 @@ async fn segments_with_neither_a_seal_nor_a_piece_give_their_attestations_and_re
     assert_eq!(lost.missing(&left, |index, entry| (index as u64) < 2 * SEGMENT && is_attestation(entry)), 0);
     assert_eq!((left.restored, left.entries.len()), (0, 2 * 16));
 }
+
+/// The hash of that piece's entries is all that joins the segments to the later pieces' signatures.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the sound segment is restored")]
+async fn known_issue_an_archive_without_seals_restores_nothing_if_its_first_piece_is_lost() {
+    let mut lost = Lost::new(1).await;
+    let first = lost.objects.iter().find(|it| it.starts_with("tails")).unwrap().clone();
+    let harm = |place: &Path| {
+        fs::remove_dir_all(place.join("seals")).unwrap();
+        fs::remove_file(place.join(first)).unwrap();
+    };
+    assert_eq!(lost.after(harm).await.restored, SEGMENT, "the sound segment is restored");
+}

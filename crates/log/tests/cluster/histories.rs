@@ -11,6 +11,7 @@ use testbed::copy_folder;
 use crate::{
     harness::{Cluster, a_while, deadline, until},
     peers::stand_in,
+    remembered::{archive, remind_until},
     restore::{
         adopt, adopt_as, backed_up_log, is_kept_aside, power_cut, put_backup, restore, run_ahead, sign,
         sign_for,
@@ -224,6 +225,17 @@ async fn a_running_notary_logs_nothing_with_earlier_hosts_and_goes_on_with_the_r
     await_halt(&cluster, 5, ENDED).await;
     power_cut(&mut cluster, |cluster| mount(cluster, 5, "lost", Some("restored")));
     cluster.verify(&[issued, notary.issue(1).await].concat()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn earlier_hosts_stop_at_an_archiver_that_knows_of_the_restore_only_from_its_archive() {
+    let (mut cluster, _) = restored_without(5).await;
+    archive(&cluster).await;
+    (0..5).for_each(|seat| cluster.crash(seat));
+    change_hosts(&cluster);
+    bring_back(&mut cluster, 5);
+    cluster.await_leader().await;
+    remind_until(&cluster, await_halt(&cluster, 5, ENDED)).await;
 }
 
 /// Nothing that runs has seen the restore, and every seat has answered.

@@ -1,8 +1,11 @@
-//! Entries that every disk has forgotten, and that a notary which ran on remembers.
+//! Entries that every disk has forgotten, and that a notary which ran on remembers, or an archive.
 
-use blindnotary_log_client::Signed;
+use blindnotary_log_client::{EpochMemory, LogClient, Reader, Signed};
+use blindnotary_log_tools::{Archiver, Reminder, Source};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Checkpoint, Cosignatures, Entry, Identity, Origin, Role, Root, Scope, SecretKey};
+use blindnotary_trust::{
+    Checkpoint, Cosignatures, Entry, Identity, Origin, Role, Root, Scope, SecretKey, SessionId,
+};
 use tokio::task::block_in_place;
 
 use crate::{
@@ -163,6 +166,7 @@ async fn only_a_quorum_of_this_epochs_keys_with_one_in_good_standing_stops_the_l
     for signed in by_others.map(|signers| made_up(signers, Origin::Founded)).iter().chain([&altered, &later])
     {
         for seat in 0..3 {
+            cluster.reader(seat).show(signed).await;
             assert!(!is_stopped_by(&cluster, seat, &credentials, signed).await, "{signed:?}");
         }
     }
@@ -226,4 +230,98 @@ async fn a_notary_that_slept_through_a_rollback_gets_no_receipt() {
         cluster.notary().await.issue(3).await;
     };
     is_noticed_after(&mut cluster, roll_back).await;
+}
+
+fn archiver(cluster: &Cluster) -> Archiver {
+    Archiver::new(cluster.path("archive").to_str().unwrap(), cluster.root.key()).unwrap()
+}
+
+pub async fn archive(cluster: &Cluster) {
+    let leader = cluster.reader(cluster.await_leader().await);
+    archiver(cluster).step(&[Source::named(leader)]).await.unwrap();
+}
+
+/// Has an archiver that has just started, on a new host, remind the replicas until `done` is.
+pub async fn remind_until<T>(cluster: &Cluster, done: impl Future<Output = T>) -> T {
+    let (archiver, epochs) = (archiver(cluster), EpochMemory::from(cluster.root.key()));
+    let replicas = Vec::from_iter(cluster.addresses.iter().map(|address| Reader::new(address, &epochs)));
+    let reminder = Reminder::new(&archiver, &epochs);
+    reminder.read().await.unwrap();
+    let remind = async {
+        loop {
+            reminder.remind(&replicas).await;
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        outcome = done => outcome,
+        () = remind => unreachable!(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archiver_stops_a_log_that_went_back_though_no_notary_ran_on() {
+    for is_declared in [false, true] {
+        let mut cluster = snapshotted_log().await;
+        if is_declared {
+            cluster.await_leader().await;
+            (0..3).for_each(|seat| cluster.crash(seat));
+            (0..2).for_each(|seat| cluster.boot(seat));
+            cluster.declare_gone(&[2]).await;
+        }
+        cluster.notary().await.in_touch().await.issue(1).await;
+        archive(&cluster).await;
+        roll_all_back(&mut cluster);
+        remind_until(&cluster, await_alarms(&cluster)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archiver_stops_no_log_that_has_restarted_or_whose_loss_the_operator_has_signed() {
+    let mut cluster = snapshotted_log().await;
+    let goes_on = async |cluster: &Cluster| {
+        let issue = async {
+            cluster.await_leader().await;
+            cluster.verify(&cluster.notary().await.in_touch().await.issue(3).await).await;
+        };
+        remind_until(cluster, issue).await;
+        archive(cluster).await;
+    };
+    goes_on(&cluster).await;
+    power_cut(&mut cluster, |cluster| snapshot(cluster, "backup"));
+    goes_on(&cluster).await;
+
+    (0..3).for_each(|seat| cluster.crash(seat));
+    for seat in 0..2 {
+        revert(&cluster, "backup", seat);
+        cluster.boot(seat);
+    }
+    remind_until(&cluster, cluster.declare_gone(&[2])).await;
+    goes_on(&cluster).await;
+    restore(&mut cluster, 0, 0..3).await;
+    goes_on(&cluster).await;
+}
+
+/// Whether the log has the attestation of `session`, or says that it can't tell.
+async fn may_have(cluster: &Cluster, session: SessionId) -> bool {
+    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+    !matches!(log.attestation(session, deadline()).await, Ok(None))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the log has the attestation, or has stopped")]
+async fn known_issue_without_an_archiver_a_log_that_went_back_with_its_notaries_goes_on() {
+    let mut cluster = snapshotted_log().await;
+    let session = cluster.notary().await.issue(1).await[0].session;
+    roll_all_back(&mut cluster);
+    assert!(may_have(&cluster, session).await, "the log has the attestation, or has stopped");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the restored log has every attestation")]
+async fn known_issue_a_restore_lacks_an_attestation_that_no_copy_holds() {
+    let mut cluster = snapshotted_log().await;
+    let session = cluster.notary().await.issue(1).await[0].session;
+    restore(&mut cluster, 0, 0..3).await;
+    assert!(may_have(&cluster, session).await, "the restored log has every attestation");
 }

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_log_client::{EpochMemory, Located, Reader};
-use blindnotary_log_tools::{ArchiveError, Archiver, Share, Source, TURN, Whereabouts};
+use blindnotary_log_tools::{ArchiveError, Archiver, Reminder, Share, Source, TURN, Whereabouts};
 use blindnotary_net::http;
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
@@ -20,6 +20,8 @@ const STEP: Duration = Duration::from_millis(500);
 const FIRST_CHECK: Duration = Duration::from_secs(20);
 /// How often replaced pieces are deleted. A reader that meets that has to list them again.
 const TIDY: Duration = Duration::from_secs(10);
+/// How often the archive is searched for other histories than the one that is followed.
+const SEARCH: Duration = Duration::from_secs(10);
 /// The archiver isn't ready while the archive is older.
 const STALE: Duration = Duration::from_secs(5);
 /// A failure that lasts is logged this often.
@@ -88,9 +90,12 @@ pub fn run(args: Args) -> Result<(), Failure> {
             tokio::spawn(http::serve(listener, routes(&health)));
         }
         let (found, seats) = watch::channel(Vec::new());
+        let reminder = Reminder::new(&archiver, &epochs);
         tokio::select! {
             () = stop => Ok(()),
             never = locate(Whereabouts::new(replicas, epochs.clone()), found) => match never {},
+            never = search(&reminder) => match never {},
+            never = remind(&reminder, &epochs, seats.clone()) => match never {},
             error = follow(&archiver, &epochs, seats, &health) => Err(archive_failure(&args.place, error)),
             never = do_chores(&archiver, &health) => match never {},
             never = check(&archiver, &health) => match never {},
@@ -148,6 +153,29 @@ async fn locate(mut whereabouts: Whereabouts, found: watch::Sender<Vec<String>>)
         seats.retain(|address| !revoked.contains(address));
         found.send_if_modified(|last| std::mem::replace(last, seats) != *last);
         sleep(Whereabouts::PAUSE).await;
+    }
+}
+
+/// A store that fails here fails the steps too, which report it.
+async fn search(reminder: &Reminder<'_>) -> Infallible {
+    loop {
+        reminder.read().await.ok();
+        sleep(SEARCH).await;
+    }
+}
+
+async fn remind(
+    reminder: &Reminder<'_>,
+    epochs: &EpochMemory,
+    seats: watch::Receiver<Vec<String>>,
+) -> Infallible {
+    let mut replicas = Vec::<Reader>::new();
+    loop {
+        let now = seats.borrow().clone();
+        if !replicas.iter().map(Reader::address).eq(&now) {
+            replicas = now.iter().map(|address| Reader::new(address, epochs)).collect();
+        }
+        tokio::join!(reminder.remind(&replicas), sleep(STEP));
     }
 }
 

@@ -20,6 +20,10 @@ impl Desk {
     ) -> Result<Reply, No> {
         let core = &self.core;
         match request {
+            Request::Confirmed(signed) if caller.is_none() => {
+                Box::pin(rollback::hear_stranger(core, &self.issuer, &self.folder, *signed)).await;
+                Ok(Reply::Noted)
+            }
             Request::Confirmed(signed) => {
                 // Another replica shows only what it has found to be lost. Any other caller's may be of any age.
                 let age_ms = if self.member(caller)?.role() == Role::Replica { 0 } else { u64::MAX };

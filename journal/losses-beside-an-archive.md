@@ -1,0 +1,40 @@
+# Which losses an archive can prevent
+
+[Our arguments](what-no-replica-can-know.md) that some losses have no fix were older than the archive and the monitor, so we went through them again. Two fell in part: [an archiver now stops](bugs/archiver-let-a-rolled-back-log-go-on.md) a log that has gone back, and hosts that a restore has left behind. The rest stand. The options below were worked through and not built.
+
+## Every disk goes back, and no archiver is heard
+
+| Option | Why not |
+|---|---|
+| A replica reads the archive before it resumes | Every replica would need the store's credentials, and a store that is down would halt the log after each power cut. A store can also hide its newest pieces, so the run in which nothing was lost would still look the same |
+| The monitor shows its checkpoint too | It would work as the archiver's does. But the monitor only reports, so that a lender can run one, and it sees no more than the archiver |
+
+Test: `known_issue_without_an_archiver_a_log_that_went_back_with_its_notaries_goes_on`.
+
+## A restore lacks what no copy holds
+
+The log could hold each receipt back until the archive has its entry. That costs two waits of about 0.4 s in each proof, and makes the store a single point of failure. It also only moves the limit: the store is then a sixth disk, and an entry is still lost with all its holders. Test: `known_issue_a_restore_lacks_an_attestation_that_no_copy_holds`.
+
+## A replica goes back with its memory
+
+The archive lags by half a second, and the entry at risk is younger than the election that loses it. A replica could take a leap of its peers' clocks against its own monotonic one for a restart. But it learns of that leap only from the peer that asks for its vote, a live clone shows none, and each mended clock would cost a seat its vote. Where the lost entry was archived, the archiver now stops the log afterwards. Test: `known_issue_a_follower_that_goes_back_with_its_memory_helps_to_lose_an_entry`.
+
+## `--unconfirmed` takes a false attestation
+
+The folder has the same bytes whether the next leader confirmed that digest or another. So the choice is between losing honest entries and this. Logging the true one beside it would give a session two commitments, which the log exists to rule out. The later run does report the conflict, and the remedy for a notary that signed twice voids both. The same holds for an attestation that a store plants in a damaged object. Test: `known_issue_an_unconfirmed_attestation_that_was_taken_keeps_the_confirmed_one_out`.
+
+## A store hides its newest pieces
+
+What is left is, byte for byte, the archive of a moment earlier. Only something that saw more can tell: the archiver, which stores the entries again at its next step, the monitor, or the running log. Test: `known_issue_an_audit_takes_the_loss_of_an_archives_newest_piece_for_lag`.
+
+## The first piece of an archive of 0.6.0 is damaged
+
+Every signed hash in that archive is of the segments together with that piece's entries. Without those entries nothing can be checked, so sound segments look just like ones that the store has made up.
+
+| Option | Why not |
+|---|---|
+| Restore the segments by the hashes in their names | The store could then drop a revocation from the middle, or change a commitment, and the root would sign that |
+| Recover their bare commitments too | A planted one would keep a true proof out for good, and no proof needs one |
+| Try each bit against the checksum | It takes time by the square of the size: by our estimate a day for a piece of 10 MB. It mends no bad sector |
+
+Every attestation still comes back, and this release seals such an archive 20 s after its archiver starts. Test: `known_issue_an_archive_without_seals_restores_nothing_if_its_first_piece_is_lost`.
