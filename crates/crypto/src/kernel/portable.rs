@@ -129,7 +129,7 @@ impl Lanes for Lane {
         let mut room = [Row::default(); RUN / 16];
         for (run, rows) in rows.chunks_mut(RUN / 16).enumerate() {
             let hashes = &mut room[..rows.len()];
-            hash.0.portable().untweaked_hash(rows.as_flattened(), hashes.as_flattened_mut());
+            untweaked_hash(hash, rows.as_flattened(), hashes.as_flattened_mut());
             for (number, (row, hashes)) in (run * RUN / 16..).zip(rows.iter_mut().zip(hashes)) {
                 each(number, row, hashes);
             }
@@ -222,6 +222,20 @@ pub(crate) fn transpose(rows: &[Gf128], columns: &mut [Gf128]) {
     }
 }
 
+#[inline(never)]
+fn untweaked_hash(hash: &Ccr, blocks: &[Gf128], out: &mut [Gf128]) {
+    let [first, last] = hash.outer_keys.map(Lane::splat);
+    let mix = |block: Gf128| {
+        let block = Lane::splat(block);
+        block.highs(block) ^ Lane::splat(Gf128::ZERO).lows(block)
+    };
+    out.iter_mut().zip(blocks).for_each(|(out, &block)| *out = (mix(block) ^ first).element());
+    hash.cipher.portable().encrypt(out);
+    out.iter_mut()
+        .zip(blocks)
+        .for_each(|(out, &block)| *out = (Lane::splat(*out) ^ last ^ mix(block)).element());
+}
+
 fn count_from(first: u128, out: &mut [Gf128]) {
     for (i, block) in out.iter_mut().enumerate() {
         *block = Gf128(first + i as u128);
@@ -293,20 +307,6 @@ impl Cipher {
         xor_into(tweaks, blocks);
         self.encrypt(tweaks);
         xor_into(blocks, tweaks);
-    }
-
-    /// The [`Ccr`] of each block.
-    #[inline(never)]
-    fn untweaked_hash(&self, blocks: &[Gf128], out: &mut [Gf128]) {
-        let mix = |block: Gf128| {
-            let block = Lane::splat(block);
-            block.highs(block) ^ Lane::splat(Gf128::ZERO).lows(block)
-        };
-        out.iter_mut().zip(blocks).for_each(|(out, &block)| *out = mix(block).element());
-        self.encrypt(out);
-        out.iter_mut()
-            .zip(blocks)
-            .for_each(|(out, &block)| *out = (Lane::splat(*out) ^ mix(block)).element());
     }
 
     pub(crate) fn tweaked_hash(&self, first: u128, blocks: &[Gf128], offset: Gf128, out: &mut [Gf128]) {

@@ -196,14 +196,22 @@ fn hashes_without_a_tweak() {
         let inputs = prg.blocks(16 * len);
         let mut rows = inputs.clone();
         let mut hashes = inputs.clone();
-        level.run(HashRows(Ccr(Aes::at(level, key)), rows.as_chunks_mut().0, hashes.as_chunks_mut().0));
+        level.run(HashRows(Ccr::at(level, key), rows.as_chunks_mut().0, hashes.as_chunks_mut().0));
         assert!(rows.iter().all(|&block| block == Gf128::ZERO), "{level:?}");
         for (input, hash) in inputs.into_iter().zip(hashes) {
             let [low, high]: [u64; 2] = bytemuck::cast(input);
             let mixed: Gf128 = bytemuck::cast([high, low ^ high]);
-            assert_eq!(hash, reference_aes(key, mixed.0) ^ mixed, "{level:?}");
+            let permuted = reference_aes(key, mixed.0 ^ key.0) ^ crate::last_round_key(key);
+            assert_eq!(hash, permuted ^ mixed, "{level:?}");
         }
     });
+}
+
+/// FIPS 197, appendix A.1.
+#[test]
+fn the_last_round_key_is_the_standards() {
+    let [key, last] = [0x2b7e151628aed2a6abf7158809cf4f3c_u128, 0xd014f9a8c9ee2589e13f0cc8b6630ca6];
+    assert_eq!(crate::last_round_key(Gf128(key.swap_bytes())), Gf128(last.swap_bytes()));
 }
 
 #[test]

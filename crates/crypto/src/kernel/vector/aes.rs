@@ -17,19 +17,25 @@ pub(super) unsafe fn xor<V: Vector, const N: usize>(mut a: [V; N], b: [V; N]) ->
     a
 }
 
+/// The ten rounds, on states that have the first round key. The last round adds `lasts` in place of its key, which
+/// spares an addition to the output.
 #[inline(always)]
-unsafe fn encrypt<V: Vector, const N: usize>(keys: &RoundKeys, blocks: [V; N]) -> [V; N] {
-    let mut states = xor(blocks, [V::splat(keys[0]); N]);
+unsafe fn rounds<V: Vector, const N: usize>(keys: &RoundKeys, mut states: [V; N], lasts: [V; N]) -> [V; N] {
     for &key in &keys[1..10] {
         for state in &mut states {
             // Left alone, the compiler puts each register's rounds in a row, and the processor overlaps too few.
             *state = state.aes_round(V::splat(key)).in_turn();
         }
     }
-    for state in &mut states {
-        *state = state.aes_last_round(V::splat(keys[10]));
+    for (state, last) in states.iter_mut().zip(lasts) {
+        *state = state.aes_last_round(last);
     }
     states
+}
+
+#[inline(always)]
+unsafe fn encrypt<V: Vector, const N: usize>(keys: &RoundKeys, blocks: [V; N]) -> [V; N] {
+    rounds(keys, xor(blocks, [V::splat(keys[0]); N]), [V::splat(keys[10]); N])
 }
 
 #[inline(always)]
@@ -38,8 +44,11 @@ pub(super) unsafe fn hash<V: Vector, const N: usize>(
     blocks: [V; N],
     tweaks: [V; N],
 ) -> [V; N] {
-    let inner = encrypt(keys, blocks);
-    xor(encrypt(keys, xor(inner, tweaks)), inner)
+    let first = V::splat(keys[0]);
+    let between = xor(tweaks, [first.xor(V::splat(keys[10])); N]);
+    // This is the inner block plus the tweak and the first key. With `between` again, it is that block plus the last key.
+    let second = rounds(keys, xor(blocks, [first; N]), between);
+    rounds(keys, second, xor(second, between))
 }
 
 #[inline(always)]
@@ -141,7 +150,7 @@ pub(super) unsafe fn hash_rows<V: Vector, const N: usize>(
             for block in &mut mixed {
                 *block = block.highs(*block).xor(V::zeroed().lows(*block));
             }
-            store(xor(encrypt(&keys, mixed), mixed), &mut hashes[at..]);
+            store(rounds(&keys, mixed, mixed), &mut hashes[at..]);
         }
         each(number, row, &hashes);
     }

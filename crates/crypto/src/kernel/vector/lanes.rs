@@ -143,12 +143,12 @@ impl<V: Vector> Lanes for Register<V> {
 
     #[inline(always)]
     fn hash_rows(hash: &Ccr, rows: &mut [Row], each: impl FnMut(usize, &mut Row, &Row)) {
-        let keys = hash.0.round_keys().expect("a processor with these registers has AES instructions");
-        // With more of the wide registers in flight, the inputs would wait in memory.
-        if V::LANES == 1 {
-            detected!(aes::hash_rows::<V, { aes::DEPTH }>(keys, rows, each))
-        } else {
+        let keys = hash.cipher.round_keys().expect("a processor with these registers has AES instructions");
+        // A row is four of the widest registers.
+        if V::LANES == 4 {
             detected!(aes::hash_rows::<V, 4>(keys, rows, each))
+        } else {
+            detected!(aes::hash_rows::<V, { aes::DEPTH }>(keys, rows, each))
         }
     }
 

@@ -1,6 +1,6 @@
 use std::collections::HashSet;
 
-use blindnotary_crypto::{Prg, dot};
+use blindnotary_crypto::{Aes, Prg, dot, last_round_key};
 
 use super::*;
 
@@ -231,7 +231,9 @@ fn a_tree_and_the_response_are_as_specified() {
         for level in 1..10 {
             let hash = |node: &Gf128| {
                 let mixed = Gf128(node.0.rotate_left(64) ^ (node.0 >> 64 << 64));
-                blindnotary_crypto::Aes::new(planting[0]).encrypt_n([mixed])[0] ^ mixed
+                Aes::new(planting[0]).encrypt_n([mixed ^ planting[0]])[0]
+                    ^ last_round_key(planting[0])
+                    ^ mixed
             };
             let rights: Vec<Gf128> = nodes.iter().map(hash).collect();
             let sum = rights.iter().fold(base_key(level), |sum, &right| sum ^ right);
