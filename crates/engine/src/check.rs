@@ -5,25 +5,23 @@
 //! share turns that into additive shares, and the parties compare the truncated result. Whatever
 //! the notary sends is independent of Δ, while a violated constraint adds E·Δ.
 
-use std::hint::select_unpredictable;
-
-use blindnotary_crypto::{Gf128, Lanes, Vectorized, random, vectorized};
+use blindnotary_crypto::Gf128;
 use blindnotary_mpc::equality::{Answered, Committed, Number};
 use blindnotary_mpc::{Error, Link};
 
 use super::gates::{Colours, Gates};
-use super::packing::{WEIGHT_BITS, low_bits, pack_weights, unpack_weights};
+use super::packing::low_bits;
 use super::party::to_element;
 use super::quicksilver::{MASK, Prover, Verifier, truncate};
 use super::release::{Frozen, Kept};
+use super::seed::FreshSeed;
 use super::transfer::Transfer;
-use super::wires::{Secret, View, Wires, xor_bytes};
+use super::weights::{Packed, Sealer, WIDTH, chosen, hashed};
+use super::wires::{Secret, View, Wires};
 use super::{Demand, Engine, Party};
 use crate::channel::{Incoming, Outgoing};
 use crate::role::Role;
 
-/// Bits compared. At most two values of Δ give each result, so a cheater passes with chance 2⁻⁴¹.
-pub(super) const WIDTH: usize = WEIGHT_BITS;
 /// Names the hash of the test's transfers.
 const PURPOSE: &str = "linear test";
 
@@ -40,9 +38,8 @@ pub(super) trait Constraints: Send + Sync {
 
     fn fold_keys(&self, verifier: &mut Verifier);
 
-    /// Folds with these bits for the variables, constants included. If the prover weighs, returns the
-    /// truncated weight that each variable's wire has in A1.
-    fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) -> Secret<u64>;
+    /// Folds with these bits for the variables, constants included.
+    fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]);
 }
 
 /// Constraints as the linear test sees them.
@@ -57,39 +54,26 @@ pub(super) trait Tested {
 
     fn fold_keys(&self, verifier: &mut Verifier);
 
-    /// Folds with the notary's shares as the values. Returns the truncated weight of each choice in A1.
-    fn weigh(&mut self, prover: &mut Prover) -> Secret<u64>;
+    /// Folds the notary's MACs, but for the choices' terms in A1. Returns the sealed weight of each choice.
+    fn weigh(&mut self, prover: &mut Prover, sealer: &mut Sealer) -> Vec<Packed>;
 }
 
-impl Tested for &dyn Constraints {
-    fn choices(&self) -> Vec<View<'_>> {
-        self.variables().into_iter().map(Wires::view).collect()
-    }
-
-    fn fold_keys(&self, verifier: &mut Verifier) {
-        Constraints::fold_keys(*self, verifier);
-    }
-
-    fn weigh(&mut self, prover: &mut Prover) -> Secret<u64> {
-        self.fold_macs(prover, &self.variables().iter().map(|wires| &wires.shares[..]).collect::<Vec<_>>())
-    }
+/// What is left of a group for the linear test. The notary's check has the whole group.
+pub(super) trait Rest: Send + Sync {
+    /// Takes the group's variables.
+    fn tested<'a>(&'a mut self, variables: &[&'a Wires]) -> Box<dyn Tested + 'a>;
 }
 
-/// Stands in for a group in the linear test, with fewer transfers. The notary's check still has the group.
+/// Stands in for a group in the linear test, under coefficients that are too short for a hashed seed.
 pub(super) trait Shortcut: Send + Sync {
     /// The length of the borrower's message.
-    fn message_len(&self) -> usize {
-        0
-    }
+    fn message_len(&self) -> usize;
 
     /// What the borrower sends behind its seed.
-    fn message(&self, _seed: Gf128) -> Vec<u8> {
-        Vec::new()
-    }
+    fn message(&self, seed: FreshSeed) -> Vec<u8>;
 
-    /// What is left to test of the group with these variables.
-    fn tested<'a>(&'a mut self, variables: &[&'a Wires], seed: Gf128, message: &[u8])
-    -> Box<dyn Tested + 'a>;
+    /// What is left to test, given that seed and message.
+    fn challenged(self: Box<Self>, seed: FreshSeed, message: Vec<u8>) -> Box<dyn Rest>;
 }
 
 pub(super) type Groups = Vec<Box<dyn Constraints>>;
@@ -97,7 +81,7 @@ pub(super) type Groups = Vec<Box<dyn Constraints>>;
 /// The constraints so far, and the state of the check.
 #[derive(Default)]
 pub(super) struct List {
-    unchallenged: Vec<Entry>,
+    unchallenged: Vec<Unchallenged>,
     unfolded: Option<Challenged>,
     /// Groups that the linear test has taken, and the notary's check has yet to.
     unkept: Groups,
@@ -105,17 +89,15 @@ pub(super) struct List {
     checks: Option<Box<(Side, Kept)>>,
 }
 
-enum Entry {
-    Group(Box<dyn Constraints>),
+enum Unchallenged {
+    Plain(Entry),
     Shortened(Box<dyn Constraints>, Box<dyn Shortcut>),
-    /// These are in the linear test only.
-    Gates(Box<Gates>),
 }
 
-impl Entry {
-    fn shortcut(&self) -> Option<&dyn Shortcut> {
-        if let Self::Shortened(_, shortcut) = self { Some(&**shortcut) } else { None }
-    }
+enum Entry {
+    Group(Box<dyn Constraints>, Box<dyn Rest>),
+    /// These are in the linear test only.
+    Gates(Box<Gates>),
 }
 
 /// The seed of some constraints' coefficients, and the hash of their transfers.
@@ -127,7 +109,6 @@ pub(super) struct Challenge {
 /// Groups that have their seed. Their arithmetic can wait until this party's next flight has left.
 struct Challenged {
     seed: Gf128,
-    messages: Vec<u8>,
     entries: Vec<(Entry, Transfer)>,
 }
 
@@ -150,16 +131,16 @@ impl List {
         Demand::each(8 * MASK)
     }
 
-    pub fn push(&mut self, group: impl Constraints + 'static) {
-        self.unchallenged.push(Entry::Group(Box::new(group)));
+    pub fn push(&mut self, group: impl Constraints + 'static, rest: impl Rest + 'static) {
+        self.unchallenged.push(Unchallenged::Plain(Entry::Group(Box::new(group), Box::new(rest))));
     }
 
     pub fn push_gates(&mut self, gates: Gates) {
-        self.unchallenged.push(Entry::Gates(gates.into()));
+        self.unchallenged.push(Unchallenged::Plain(Entry::Gates(gates.into())));
     }
 
-    pub fn push_with(&mut self, group: impl Constraints + 'static, shortcut: impl Shortcut + 'static) {
-        self.unchallenged.push(Entry::Shortened(Box::new(group), Box::new(shortcut)));
+    pub fn push_shortened(&mut self, group: impl Constraints + 'static, shortcut: impl Shortcut + 'static) {
+        self.unchallenged.push(Unchallenged::Shortened(Box::new(group), Box::new(shortcut)));
     }
 }
 
@@ -168,35 +149,34 @@ impl Engine {
     /// session goes on. Their wires are committed, so their errors are fixed. The arithmetic is left for later.
     pub(super) async fn challenge(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.fold_challenged();
-        let seed = if self.party.role == Role::Borrower {
-            #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
-            let mut seed = random();
-            deviate!(Role::Borrower, Seed, &mut seed);
-            self.party.channel.send(&seed);
-            seed
-        } else {
-            self.party.channel.recv_array(link).await?
-        };
-        let seed = Gf128::from_bytes(seed);
-        let channel = &mut self.party.channel;
-        let shortcuts = self.list.unchallenged.iter().filter_map(Entry::shortcut);
-        let messages = if self.party.role == Role::Borrower {
-            let messages: Vec<u8> = shortcuts.flat_map(|shortcut| shortcut.message(seed)).collect();
-            channel.send(&messages);
-            channel.flush(link).await?;
-            messages
-        } else {
-            let len = shortcuts.map(|shortcut| shortcut.message_len()).sum();
-            channel.recv(link, len).await?
-        };
+        let seed = FreshSeed::exchange(&mut self.party, link).await?;
+        let mut entries = Vec::new();
+        for entry in std::mem::take(&mut self.list.unchallenged) {
+            entries.push(match entry {
+                Unchallenged::Plain(entry) => entry,
+                Unchallenged::Shortened(group, shortcut) => {
+                    let message = if self.party.role == Role::Borrower {
+                        let message = shortcut.message(seed);
+                        self.party.channel.send(&message);
+                        message
+                    } else {
+                        self.party.channel.recv(link, shortcut.message_len()).await?
+                    };
+                    Entry::Group(group, shortcut.challenged(seed, message))
+                }
+            });
+        }
+        if self.party.role == Role::Borrower {
+            self.party.channel.flush(link).await?;
+        }
         self.start_checks(link).await?;
-        let entries = self.list.unchallenged.drain(..).map(|entry| (entry, self.party.transfer(PURPOSE)));
-        self.list.unfolded = Some(Challenged { seed, messages, entries: entries.collect() });
+        let entries = entries.into_iter().map(|entry| (entry, self.party.transfer(PURPOSE)));
+        self.list.unfolded = Some(Challenged { seed: seed.get(), entries: entries.collect() });
         Ok(())
     }
 
     /// A challenge that takes no message. It hashes all that has fixed either party's bits, and the constraints'
-    /// public `constants`. The notary can try many, so only constraints whose coefficients have 128 bits may take it.
+    /// public `constants`. The notary can try many, so it gives only coefficients of 128 bits, and no [`Shortcut`] can take it.
     pub(super) fn hashed_stage(&mut self, constants: &[u8]) -> Challenge {
         let mut hasher = self.party.hasher("stage");
         for history in self.history.iter() {
@@ -213,12 +193,11 @@ impl Engine {
         &mut self,
         Challenge { seed, transfer }: Challenge,
         group: impl Constraints + 'static,
-        rest: impl Shortcut + 'static,
+        rest: impl Rest + 'static,
     ) {
         self.fold_challenged();
-        let entry = Entry::Shortened(Box::new(group), Box::new(rest));
-        self.list.unfolded =
-            Some(Challenged { seed, messages: Vec::new(), entries: vec![(entry, transfer)] });
+        let entry = Entry::Group(Box::new(group), Box::new(rest));
+        self.list.unfolded = Some(Challenged { seed, entries: vec![(entry, transfer)] });
     }
 
     /// Sends the queued messages, and behind them does the linear test's arithmetic so far.
@@ -238,23 +217,13 @@ impl Engine {
 
     /// The linear test's part of that arithmetic.
     fn test_challenged(&mut self) {
-        let Some(Challenged { seed, messages, entries }) = self.list.unfolded.take() else { return };
+        let Some(Challenged { seed, entries }) = self.list.unfolded.take() else { return };
         let (side, _) = &mut **self.list.checks.as_mut().expect("the checks have started");
         side.reseed(seed);
-        let mut messages = &messages[..];
         for (entry, transfer) in entries {
             match entry {
-                Entry::Group(group) => {
-                    side.fold(&mut self.party, transfer, &mut &*group);
-                    self.list.unkept.push(group);
-                }
-                Entry::Shortened(group, mut shortcut) => {
-                    let message = messages.split_off(..shortcut.message_len()).expect("each has its message");
-                    side.fold(
-                        &mut self.party,
-                        transfer,
-                        &mut *shortcut.tested(&group.variables(), seed, message),
-                    );
+                Entry::Group(group, mut rest) => {
+                    side.fold(&mut self.party, transfer, &mut *rest.tested(&group.variables()));
                     self.list.unkept.push(group);
                 }
                 Entry::Gates(mut gates) => side.fold(&mut self.party, transfer, &mut *gates),
@@ -277,7 +246,7 @@ impl Engine {
         }
         // Every challenge replaces this seed before anything is folded.
         let side = if self.party.role == Role::Notary {
-            let prover = Prover::weighing(self.draw_own(link, MASK).await?, Gf128::ZERO);
+            let prover = Prover::new(self.draw_own(link, MASK).await?, Gf128::ZERO);
             Side::Notary { prover, pads: 0, parcels: Vec::new() }
         } else {
             let verifier = Verifier::new(&self.supply.theirs.draw(MASK), *self.party.delta, Gf128::ZERO);
@@ -338,12 +307,7 @@ impl Engine {
             Side::Borrower { verifier, mut pads, parcels } => {
                 self.list.unkept.into_iter().for_each(|group| kept.add(group));
                 for (choices, parcel) in parcels {
-                    let packed = party.channel.collect(link, parcel).await?;
-                    for (packed, choices) in packed.as_chunks::<WIDTH>().0.iter().zip(choices.iter()) {
-                        for (bit, sent) in unpack_weights(packed).into_iter().enumerate() {
-                            pads ^= select_unpredictable(choices >> bit & 1 == 1, sent, 0);
-                        }
-                    }
+                    pads ^= chosen(party.channel.collect(link, parcel).await?.as_chunks().0, &choices);
                 }
                 let a0 = Gf128::from_bytes(party.channel.recv_array(link).await?);
                 let commitment = party.channel.recv_array(link).await?;
@@ -372,84 +336,24 @@ impl Side {
     }
 
     fn fold(&mut self, party: &mut Party, mut transfer: Transfer, group: &mut dyn Tested) {
+        let colours = group.colours();
+        let shares = group.choices().into_iter().map(|wires| wires.shares);
+        let shares = Secret::new(Vec::from_iter(shares.chain(colours.map(|it| &it.bits[..]))).concat());
+        let hashed_labels = colours.map_or(0, |colours| colours.sum);
         match self {
             Self::Notary { prover, pads, parcels } => {
-                let mut weights = group.weigh(prover);
-                let mut rest = &mut weights[..];
-                for wires in group.choices() {
-                    let weights = rest.split_off_mut(..wires.keys.len()).expect("every wire has a weight");
-                    *pads ^= seal(&mut transfer, wires.keys, *party.delta, wires.shares, weights);
-                }
-                let mut packed = Vec::with_capacity(WIDTH * weights.len() / 8);
-                pack_weights(&weights, &mut packed);
-                if let Some(colours) = group.colours() {
-                    let first = packed.len() - WIDTH * colours.bits.len();
-                    assert_eq!(colours.pads.len(), packed.len() - first, "each weight has its pads");
-                    xor_bytes(&mut packed[first..], &colours.pads);
-                    *pads ^= colours.sum;
-                }
-                parcels.push(party.channel.post(packed));
+                let mut sealer = Sealer::new(transfer, *party.delta);
+                let packed = group.weigh(prover, &mut sealer);
+                *pads ^= hashed_labels ^ sealer.sum ^ chosen(&packed, &shares);
+                parcels.push(party.channel.post(packed.into_flattened()));
             }
             Self::Borrower { verifier, pads, parcels } => {
                 group.fold_keys(verifier);
-                let choices = group.choices();
-                let mut shares: Vec<&[u8]> = choices.iter().map(|wires| wires.shares).collect();
-                for wires in &choices {
-                    transfer.choose(wires.macs, |_, pad| *pads ^= truncate(pad));
-                }
-                if let Some(colours) = group.colours() {
-                    shares.push(&colours.bits);
-                    *pads ^= colours.sum;
-                }
-                let shares = Secret::new(shares.concat());
+                *pads ^= hashed_labels;
+                group.choices().iter().for_each(|wires| *pads ^= hashed(&mut transfer, wires.macs));
                 let parcel = party.channel.expect(WIDTH * shares.len());
                 parcels.push((shares, parcel));
             }
         }
-    }
-}
-
-/// Adds both pads of each wire to its weight, and gives the sum of the pads for 0. Each key is that of the wire's value,
-/// under this `offset`.
-pub(super) fn seal(
-    transfer: &mut Transfer,
-    keys: &[Gf128],
-    offset: Gf128,
-    shares: &[u8],
-    weights: &mut [u64],
-) -> u64 {
-    let mut zeros = 0;
-    transfer.offer_runs(keys, offset, |first, hashes| {
-        zeros ^= vectorized(Seal { hashes, shares: &shares[first / 8..], weights: &mut weights[first..] });
-    });
-    zeros
-}
-
-struct Seal<'a> {
-    /// Of each wire's key, and of that plus Δ. Where this party's share is 1, the second is the pad for 0.
-    hashes: [&'a [Gf128]; 2],
-    shares: &'a [u8],
-    weights: &'a mut [u64],
-}
-
-impl Vectorized for Seal<'_> {
-    type Output = u64;
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) -> u64 {
-        let [firsts, seconds] = self.hashes.map(|hashes| hashes.as_chunks::<8>().0);
-        let mut zeros = L::splat(Gf128::ZERO);
-        let own = self.shares.iter().zip(self.weights.as_chunks_mut::<8>().0);
-        for ((first, second), (share, weights)) in firsts.iter().zip(seconds).zip(own) {
-            let mut both = [Gf128::ZERO; 8];
-            for at in (0..8).step_by(L::WIDTH) {
-                let first = L::load(&first[at..]);
-                let second = L::load(&second[at..]);
-                zeros = zeros ^ first ^ (first ^ second) & L::spread(share >> at);
-                (first ^ second).store(&mut both[at..]);
-            }
-            weights.iter_mut().zip(both).for_each(|(weight, both)| *weight ^= truncate(both));
-        }
-        truncate(zeros.total())
     }
 }

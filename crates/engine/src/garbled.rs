@@ -16,7 +16,7 @@ use blindnotary_mpc::gate::{self, Chain, Evaluator, Garbler};
 use blindnotary_mpc::{Error, Link};
 use zeroize::Zeroizing;
 
-use super::gates::{Colours, Gates};
+use super::gates::{Colouring, Colours, Gates};
 use super::party::to_element;
 use super::passes::{constant, run_bits, run_tags};
 use super::transfer::Transfer;
@@ -74,19 +74,18 @@ impl Keyed {
         self,
         inputs: &[Gf128],
         offset: Option<Gf128>,
-        mut run: impl FnMut(&[Chain], &mut [gate::Word]),
+        run: &mut dyn FnMut(&[Chain], &mut [gate::Word]),
     ) -> Run {
-        let mut colours = Colours::new(self.circuit, offset);
-        let mut transfer = Transfer::new(self.keys[1]);
+        let mut colouring = Colouring::new(self.circuit, offset, Transfer::new(self.keys[1]));
         let outputs = self.circuit.run_batches(
             inputs.as_chunks().0,
-            |value| constant(value, offset.unwrap_or(Gf128::ZERO)),
-            |batch, results| {
-                run(&batch.chains(), results);
-                colours.extend(results, offset, &mut transfer);
+            |value, word| constant(value, offset.unwrap_or(Gf128::ZERO), word),
+            &mut |batch, results| {
+                run(batch.chains(&mut [Chain::EMPTY; _]), results);
+                colouring.extend(results);
             },
         );
-        Run { colours, outputs: outputs.into_flattened().into() }
+        Run { colours: colouring.finish(), outputs: outputs.into_flattened().into() }
     }
 
     /// Each input's label for 0, the offset, and the rest of the generator.
@@ -99,7 +98,7 @@ impl Keyed {
     fn garble(self, seed: &Seed) -> (Vec<u8>, Run) {
         let (inputs, offset, prg) = self.labels(seed);
         let mut garbler = Garbler::new(Tccr::new(self.keys[0]), *offset, prg, self.circuit.ands());
-        let run = self.run(&inputs, Some(*offset), |from, to| garbler.run(from, to));
+        let run = self.run(&inputs, Some(*offset), &mut |from, to| garbler.run(from, to));
         (garbler.finish(), run)
     }
 }
@@ -202,8 +201,8 @@ impl Engine {
         *colours = run.colours;
         let mut held = self.announce(link, &colours.bits).await?;
         (colours.bits, *tags) = (take(&mut held.bits).into(), take(&mut held.macs).into());
-        let macs = run_tags(circuit, [&inputs.macs, tags], Gf128::ZERO, |_, _, _| ());
-        let (shares, _) = run_bits(circuit, [&inputs.shares, &colours.bits], true);
+        let macs = run_tags(circuit, [&inputs.macs, tags], Gf128::ZERO);
+        let shares = run_bits(circuit, [&inputs.shares, &colours.bits], true);
         let own = Held { bits: shares, macs };
         let opened = self.alone(&own.bits, own.macs.clone()).slice(for_borrower);
         self.open(link, Role::Borrower, opened).await?;
@@ -246,7 +245,7 @@ impl Engine {
         let mut labels: Secret<Gf128> = Secret::new(chosen.collect());
         on_inputs.choose(&inputs.macs, |i, pad| labels[i] ^= pad);
         let mut evaluator = Evaluator::new(Tccr::new(keyed.keys[0]), &tables);
-        let mut run = keyed.run(&labels, None, |from, to| evaluator.run(from, to));
+        let mut run = keyed.run(&labels, None, &mut |from, to| evaluator.run(from, to));
 
         let offers = channel.recv(link, size_of_val(&run.outputs[..])).await?;
         let offers: Vec<Gf128> = elements(&offers).collect();
@@ -254,13 +253,13 @@ impl Engine {
             .choose(&random.macs, |i, pad| run.outputs[i] ^= pad ^ offers[i].mask(bit(&random.bits, i)));
         self.output_blocks.update(bytemuck::cast_slice(&run.outputs));
         *colours = run.colours;
-        let shares = Secret::new(run_bits(circuit, [&inputs.shares, &colours.bits], false).0);
+        let shares = Secret::new(run_bits(circuit, [&inputs.shares, &colours.bits], false));
         // The notary's commitment is right behind its labels. With that read, the answer is one flight.
         *tags = self.hear_with(link, keys).await?;
         let own = self.announce_with(random, &shares);
         self.party.channel.flush(link).await?;
 
-        let keys = run_tags(circuit, [&inputs.their_keys(delta), tags], delta, |_, _, _| ());
+        let keys = run_tags(circuit, [&inputs.their_keys(delta), tags], delta);
         shift_keys(tags, &colours.bits, delta);
         Ok(self.join(own, keys.into()))
     }

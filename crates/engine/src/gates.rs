@@ -1,15 +1,16 @@
 //! A garbled circuit's gates in the linear test. The borrower commits none of its colours: a label is a MAC of its
 //! colour under the circuit's offset, so the label chooses in the transfer. The notary's check has no part here.
 
-use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, vectorized, wipe, wipe_slice};
-use blindnotary_mpc::gate::MAX_BATCH;
+use std::mem::take;
 
-use crate::check::{Tested, WIDTH, seal};
-use crate::circuit::{Circuit, LANES};
-use crate::packing::pack_weights;
-use crate::passes::{fold_keys, fold_macs, run_bits};
-use crate::quicksilver::{Prover, Verifier, truncate};
+use blindnotary_crypto::{Gf128, Secret, prefetch_far, widened, wipe};
+
+use crate::check::Tested;
+use crate::circuit::{Blocks, Circuit, LANES, Source};
+use crate::passes::{Pass, fold_keys};
+use crate::quicksilver::{Prover, Verifier};
 use crate::transfer::Transfer;
+use crate::weights::{Packed, Sealer, WIDTH, add_packed, chosen, hashed};
 use crate::wires::{View, Wires, lowest_bits};
 
 /// What a party keeps of the labels of a circuit's gates.
@@ -17,31 +18,50 @@ use crate::wires::{View, Wires, lowest_bits};
 pub(super) struct Colours {
     /// This party's share of each result: the low bit of its label, which for the notary is the label for 0.
     pub bits: Secret<u8>,
-    /// The sum of the notary's pads for colour 0, or of the pads that the borrower has.
+    /// The sum of those labels' hashes.
     pub sum: u64,
-    /// For the notary: the sum of each result's two pads, packed like the weight that it will hide.
-    pub pads: Secret<u8>,
+    /// For the notary: room for the inputs' weights, and then the sum of each result's two pads, packed like the
+    /// weight that it will hide.
+    pub pads: Secret<Packed>,
 }
 
-impl Colours {
-    /// With room for a circuit. Only the notary has an `offset`.
-    pub fn new(circuit: &Circuit, offset: Option<Gf128>) -> Self {
-        let len = circuit.results() / 8;
-        let pads = Vec::with_capacity(offset.map_or(0, |_| WIDTH * len));
-        Self { bits: Vec::with_capacity(len).into(), sum: 0, pads: pads.into() }
+/// Makes [`Colours`] from a circuit's labels.
+pub(super) struct Colouring {
+    colours: Colours,
+    side: Side,
+}
+
+enum Side {
+    Garbler(Sealer),
+    Evaluator(Transfer),
+}
+
+impl Colouring {
+    /// Only the notary has an `offset`.
+    pub fn new(circuit: &Circuit, offset: Option<Gf128>, transfer: Transfer) -> Self {
+        let [inputs, results] = [circuit.input_bits() / 8, circuit.results() / 8];
+        let mut colours = Colours { bits: Vec::with_capacity(results).into(), ..Colours::default() };
+        let Some(offset) = offset else { return Self { colours, side: Side::Evaluator(transfer) } };
+        colours.pads.reserve_exact(inputs + results);
+        colours.pads.resize(inputs, [0; WIDTH]);
+        Self { colours, side: Side::Garbler(Sealer::new(transfer, offset)) }
     }
 
     /// Takes the labels of the next batch of gates.
-    pub fn extend(&mut self, labels: &[[Gf128; LANES]], offset: Option<Gf128>, transfer: &mut Transfer) {
-        let start = self.bits.len();
-        labels.iter().for_each(|labels| self.bits.extend(lowest_bits(labels).to_le_bytes()));
-        let Some(offset) = offset else {
-            return transfer.choose(labels.as_flattened(), |_, pad| self.sum ^= truncate(pad));
-        };
-        let pads = &mut [0; LANES * MAX_BATCH][..LANES * labels.len()];
-        self.sum ^= seal(transfer, labels.as_flattened(), offset, &self.bits[start..], pads);
-        pack_weights(pads, &mut self.pads);
-        wipe_slice(pads);
+    pub fn extend(&mut self, labels: &[Blocks]) {
+        let Colours { bits, sum, pads } = &mut self.colours;
+        labels.iter().for_each(|labels| bits.extend(lowest_bits(labels).to_le_bytes()));
+        match &mut self.side {
+            Side::Garbler(sealer) => {
+                sealer.seal(labels.as_flattened(), &[], pads);
+                *sum = sealer.sum;
+            }
+            Side::Evaluator(transfer) => *sum ^= hashed(transfer, labels.as_flattened()),
+        }
+    }
+
+    pub fn finish(self) -> Colours {
+        self.colours
     }
 }
 
@@ -67,30 +87,53 @@ impl Tested for Gates {
         wipe(&mut fold_keys(self.circuit, [&self.inputs.keys, &self.tags], verifier));
     }
 
-    fn weigh(&mut self, prover: &mut Prover) -> Secret<u64> {
-        let (mut outputs, operands) = run_bits(self.circuit, [&self.inputs.shares, &self.colours.bits], true);
-        wipe(&mut outputs);
-        let mut weights = Secret::new(Vec::with_capacity(operands.len()));
-        wipe(&mut fold_macs(self.circuit, [&self.inputs.macs, &self.tags], &operands, prover, |[a, b]| {
-            weights.push(vectorized(Truncate([a, b])))
-        }));
-        self.circuit.pull_back(&weights).into()
+    fn weigh(&mut self, prover: &mut Prover, sealer: &mut Sealer) -> Vec<Packed> {
+        let mut weights = Secret::new(Vec::with_capacity(self.circuit.results()));
+        let mut fold = |macs: [&mut [Blocks]; 3]| {
+            let [on_a, on_b] = prover.weigh(macs.map(|macs| macs.as_flattened()));
+            let [on_a, on_b] = [on_a, on_b].map(bytemuck::cast_slice::<_, [u64; 2]>);
+            widened(
+                #[inline(always)]
+                || weights.extend(on_a.iter().zip(on_b).map(|(a, b)| [a[0], b[0]])),
+            );
+            prefetch_far(weights.spare_capacity_mut().get(..on_a.len()).unwrap_or_default());
+        };
+        wipe(
+            &mut Pass::new(self.circuit, &self.inputs.macs, Gf128::ZERO, Some(&mut fold)).finish(&self.tags),
+        );
+
+        // The pads become the parcel where they lie.
+        let mut parcel = take(&mut *self.colours.pads);
+        let (for_inputs, for_results) = parcel.split_at_mut(self.inputs.len());
+        let for_results = for_results.as_chunks_mut::<{ LANES / 8 }>().0;
+        let mut on_inputs = Secret::new(vec![[0; LANES]; self.inputs.len() * 8 / LANES]);
+        widened(
+            #[inline(always)]
+            || {
+                self.circuit.pull_back(
+                    weights.as_chunks().0,
+                    #[inline(always)]
+                    |source, weights| match source {
+                        Source::Input(index) => on_inputs[index] = *weights,
+                        Source::Constant(value) => prover.add_terms(of_constant(weights, value)),
+                        Source::Result(number) => {
+                            prefetch_far(&for_results[number.saturating_sub(8)]);
+                            add_packed(weights, &mut for_results[number]);
+                        }
+                    },
+                );
+            },
+        );
+        let mut sealed = Vec::with_capacity(for_inputs.len());
+        sealer.seal(&self.inputs.keys, on_inputs.as_flattened(), &mut sealed);
+        for_inputs.copy_from_slice(&sealed);
+        parcel
     }
 }
 
-/// Gives the [truncated](truncate) weights of two words.
-struct Truncate<'a>([&'a [Gf128]; 2]);
-
-impl Vectorized for Truncate<'_> {
-    type Output = [[u64; LANES]; 2];
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) -> Self::Output {
-        let mut truncated = [[0; LANES]; 2];
-        for (truncated, weights) in truncated.iter_mut().zip(self.0) {
-            let halves: &[[u64; 2]] = bytemuck::cast_slice(&weights[..LANES]);
-            truncated.iter_mut().zip(halves).for_each(|(truncated, [low, _])| *truncated = *low);
-        }
-        truncated
-    }
+/// A constant word's term in A1.
+fn of_constant(weights: &[u64; LANES], value: u32) -> u64 {
+    let mut packed = [[0; WIDTH]; LANES / 8];
+    add_packed(weights, &mut packed);
+    chosen(&packed, &value.to_le_bytes())
 }

@@ -33,12 +33,14 @@ mod product;
 mod quicksilver;
 mod release;
 mod role;
+mod seed;
 mod supply;
 #[cfg(feature = "testing")]
 pub mod testing;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod weights;
 mod wires;
 
 use std::mem::take;

@@ -7,7 +7,7 @@ use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
 
 use super::party::to_element;
-use super::passes::{Planes, fold_keys, fold_macs, run_bits};
+use super::passes::{Planes, fold_keys, fold_macs};
 use super::quicksilver::{MASK, Prover, Verifier};
 use super::{Demand, Engine, Owned, Party, Secret, Wires};
 use crate::circuit::{Circuit, bytes, words};
@@ -87,10 +87,9 @@ impl Party {
         macs: Planes<Gf128>,
         mut prover: Prover,
     ) -> (Vec<u8>, Vec<Gf128>) {
-        let (value, operands) = run_bits(circuit, values, true);
-        let macs = fold_macs(circuit, macs, &operands, &mut prover, |_| ());
+        let outputs = fold_macs(circuit, values, macs, &mut prover);
         self.channel.send(&prover.proof());
-        (value, macs)
+        outputs
     }
 
     /// Checks what the other party's [`send_proof`](Self::send_proof) sent. Returns the outputs' keys.

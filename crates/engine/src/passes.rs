@@ -5,92 +5,131 @@ use blindnotary_crypto::{Gf128, prefetch_after};
 
 use super::quicksilver::{Prover, Verifier};
 use super::wires::{Secret, shift_keys};
-use crate::circuit::{Circuit, Gate, LANES, OnLine, Word, bytes, words};
+use crate::circuit::{Blocks, Circuit, LANES, OnLine, Run, Word, bytes, words};
 
 /// A circuit's inputs and its gates' results.
 pub(super) type Planes<'a, T> = [&'a [T]; 2];
 
-/// The outputs' MACs or keys, where `one` is the tag of the constant 1. `each` sees every gate.
-pub(super) fn run_tags(
-    circuit: &Circuit,
-    [inputs, results]: Planes<Gf128>,
+/// The gates whose constraints are folded together.
+const TOGETHER: usize = 4;
+
+/// Takes the tags of each a, b and c in the constraints of the next few gates.
+pub(super) type Fold<'a> = &'a mut dyn FnMut([&mut [Blocks]; 3]);
+
+/// A run on MACs or keys, which takes the gates' results in pieces.
+pub(super) struct Pass<'a> {
+    run: Run<'a, Blocks>,
+    /// The tag of the constant 1.
     one: Gf128,
-    mut each: impl FnMut(usize, Gate<&[Gf128; LANES]>, &[Gf128; LANES]),
-) -> Vec<Gf128> {
-    let results = results.as_chunks::<LANES>().0;
-    let outputs = circuit.replay(
-        inputs.as_chunks().0,
-        |value| constant(value, one),
-        results,
-        #[inline(always)]
-        |number, gate, result| {
-            prefetch_after(result);
-            each(number, gate, result);
-        },
-    );
-    outputs.into_flattened()
+    fold: Option<Fold<'a>>,
+    /// The constraints that have yet to be folded, and how many gates they are for.
+    columns: Secret<OnLine<[[Blocks; TOGETHER]; 3]>>,
+    waiting: usize,
 }
 
-pub(super) fn constant(value: u32, one: Gf128) -> [Gf128; LANES] {
-    let mut word = [Gf128::ZERO; LANES];
-    shift_keys(&mut word, &value.to_le_bytes(), one);
-    word
+impl<'a> Pass<'a> {
+    pub fn new(circuit: &'a Circuit, inputs: &'a [Gf128], one: Gf128, fold: Option<Fold<'a>>) -> Self {
+        let columns = vec![OnLine([[Blocks::zero(); TOGETHER]; 3])].into();
+        Self { run: Run::new(circuit, inputs.as_chunks().0), one, fold, columns, waiting: 0 }
+    }
+
+    /// Takes the results of the next gates.
+    pub fn feed(&mut self, results: &[Gf128]) {
+        let Self { run, one, fold, columns, waiting } = self;
+        let columns = &mut columns[0].0;
+        run.replay(
+            #[inline(always)]
+            |value, word| constant(value, *one, word),
+            results.as_chunks().0,
+            #[inline(always)]
+            |gate, result| {
+                prefetch_after(result);
+                let Some(fold) = fold else { return };
+                let [a, b, c] = columns;
+                gate.constraint(result, [&mut a[*waiting], &mut b[*waiting], &mut c[*waiting]]);
+                *waiting = (*waiting + 1) % TOGETHER;
+                if *waiting == 0 {
+                    fold([a, b, c]);
+                }
+            },
+        );
+    }
+
+    /// Takes the last results, and returns the outputs' tags.
+    pub fn finish(mut self, results: &[Gf128]) -> Vec<Gf128> {
+        self.feed(results);
+        if let Some(fold) = self.fold.filter(|_| self.waiting > 0) {
+            fold(self.columns[0].0.each_mut().map(|column| &mut column[..self.waiting]));
+        }
+        self.run.outputs().into_flattened()
+    }
 }
 
-/// The outputs' shares or values, and each constraint's a and b. Constants count only if `constants`.
-pub(super) fn run_bits(
+/// The outputs' MACs or keys, where `one` is the tag of the constant 1.
+pub(super) fn run_tags(circuit: &Circuit, [inputs, results]: Planes<Gf128>, one: Gf128) -> Vec<Gf128> {
+    Pass::new(circuit, inputs, one, None).finish(results)
+}
+
+/// Sets the tags of a constant word.
+pub(super) fn constant(value: u32, one: Gf128, word: &mut Blocks) {
+    *word = [Gf128::ZERO; LANES];
+    shift_keys(word, &value.to_le_bytes(), one);
+}
+
+/// The outputs' shares or values. Constants count only if `constants`. If `operands` has room, it gets each
+/// constraint's a and b.
+fn replay_bits(
     circuit: &Circuit,
     [inputs, results]: Planes<u8>,
     constants: bool,
-) -> (Vec<u8>, Secret<[u32; 2]>) {
-    let results = Secret::new(words(results));
-    let mut operands = Secret::new(Vec::with_capacity(results.len()));
-    let outputs = circuit.replay(
+    operands: &mut [[u32; 2]],
+) -> Vec<u8> {
+    let outputs = circuit.run(
         &Secret::new(words(inputs)),
         |value| if constants { value } else { 0 },
-        &results,
         #[inline(always)]
-        |_, gate, result| {
-            let mut words = [0; 3];
-            gate.constraint(result, &mut words);
-            operands.push([words[0], words[1]]);
+        |number, gate, result| {
+            *result = u32::from_le_bytes(results.as_chunks().0[number]);
+            if let Some([a, b]) = operands.get_mut(number) {
+                gate.constraint(result, [a, b, &mut 0]);
+            }
         },
     );
-    (bytes(&Secret::new(outputs)), operands)
+    bytes(&Secret::new(outputs))
+}
+
+/// The outputs' shares or values. Constants count only if `constants`.
+pub(super) fn run_bits(circuit: &Circuit, bits: Planes<u8>, constants: bool) -> Vec<u8> {
+    replay_bits(circuit, bits, constants, &mut [])
+}
+
+/// Folds the constraints of keys.
+pub(super) fn verifying(verifier: &mut Verifier) -> impl FnMut([&mut [Blocks]; 3]) {
+    |[a, b, c]| verifier.fold([a.as_flattened(), b.as_flattened(), c.as_flattened()])
 }
 
 /// Folds a circuit's constraints, and returns the outputs' keys.
-pub(super) fn fold_keys(circuit: &Circuit, keys: Planes<Gf128>, verifier: &mut Verifier) -> Vec<Gf128> {
-    let words: &mut [[Gf128; LANES]; 3] = &mut OnLine([Word::zero(); 3]).0;
-    run_tags(
-        circuit,
-        keys,
-        verifier.delta(),
-        #[inline(always)]
-        |_, gate, result| {
-            gate.constraint(result, words);
-            verifier.fold([&words[0], &words[1], &words[2]]);
-        },
-    )
+pub(super) fn fold_keys(
+    circuit: &Circuit,
+    [inputs, results]: Planes<Gf128>,
+    verifier: &mut Verifier,
+) -> Vec<Gf128> {
+    Pass::new(circuit, inputs, verifier.delta(), Some(&mut verifying(verifier))).finish(results)
 }
 
-/// Folds a circuit's constraints, and returns the outputs' MACs. `weigh` gets each gate's weights.
+/// Folds a circuit's constraints for a prover that knows the `values`. Returns the outputs' values and their MACs.
 pub(super) fn fold_macs(
     circuit: &Circuit,
-    macs: Planes<Gf128>,
-    operands: &[[u32; 2]],
+    values: Planes<u8>,
+    [inputs, results]: Planes<Gf128>,
     prover: &mut Prover,
-    mut weigh: impl FnMut([&[Gf128]; 2]),
-) -> Vec<Gf128> {
-    let words: &mut [[Gf128; LANES]; 3] = &mut OnLine([Word::zero(); 3]).0;
-    run_tags(
-        circuit,
-        macs,
-        Gf128::ZERO,
-        #[inline(always)]
-        |number, gate, result| {
-            gate.constraint(result, words);
-            weigh(prover.words(words, operands[number]));
-        },
-    )
+) -> (Vec<u8>, Vec<Gf128>) {
+    let mut operands = Secret::new(vec![[0; 2]; circuit.results() / LANES]);
+    let outputs = replay_bits(circuit, values, true, &mut operands);
+    let mut rest = &operands[..];
+    let mut fold = |macs: [&mut [Blocks]; 3]| {
+        let values = rest.split_off(..macs[0].len()).expect("each gate has its operands");
+        prover.words(macs, values);
+    };
+    (outputs, Pass::new(circuit, inputs, Gf128::ZERO, Some(&mut fold)).finish(results))
 }

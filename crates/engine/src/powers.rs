@@ -11,9 +11,10 @@ use blindnotary_mpc::{Error, Link};
 use subtle::ConstantTimeEq;
 use zeroize::{DefaultIsZeroes, Zeroizing};
 
-use super::check::Constraints;
+use super::check::{Constraints, Rest, Tested};
 use super::party::to_element;
 use super::quicksilver::{Prover, Verifier, lift_slice, truncate};
+use super::weights::{Packed, Sealer};
 use super::wires::{Held, View, elements, shift_keys};
 use super::{Demand, Engine, Party, Secret, Wires};
 use crate::channel::{Incoming, Outgoing};
@@ -178,7 +179,7 @@ impl PendingPowers {
         }
         let base = shared.slice(BYTES..2 * BYTES);
         let one = engine.public(&Gf128::ONE.to_bytes());
-        engine.list.push(PowerChain(Wires::concat(&[&one, &notary, &borrower, &shared])));
+        engine.list.push(PowerChain(Wires::concat(&[&one, &notary, &borrower, &shared])), WholeChain);
         Ok(Powers { base, powers })
     }
 }
@@ -186,7 +187,13 @@ impl PendingPowers {
 /// The elements 1, n, 1/n, p, 1/p, g², g, g³, g⁵, ..., where n and p are the factors of g.
 struct PowerChain(Wires);
 
-impl PowerChain {
+/// The linear test takes all of a [`PowerChain`].
+struct WholeChain;
+
+/// The wires of a [`PowerChain`].
+struct Chain<'a>(&'a Wires);
+
+impl Chain<'_> {
     /// The positions of a, b and c in each constraint. The inverses show that neither factor is
     /// zero, which would fix g and so give away the hash key.
     fn constraints(&self) -> Vec<[usize; 3]> {
@@ -198,6 +205,10 @@ impl PowerChain {
         let elements = Secret::new(elements.collect());
         let constraints = self.constraints();
         [0, 1, 2].map(|column| Secret::new(constraints.iter().map(|row| elements[row[column]]).collect()))
+    }
+
+    fn lifted(&self, tags: &[Gf128]) -> [Secret<Gf128>; 3] {
+        self.columns(tags.chunks(BITS).map(lift_slice))
     }
 }
 
@@ -215,20 +226,49 @@ impl Constraints for PowerChain {
     }
 
     fn fold_keys(&self, verifier: &mut Verifier) {
-        let [a, b, c] = self.columns(self.0.keys.chunks(BITS).map(lift_slice));
+        Chain(&self.0).fold_keys(verifier);
+    }
+
+    fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) {
+        let [a, b, c] = Chain(&self.0).lifted(&self.0.macs);
+        let values = Chain(&self.0).columns(elements(values[0]));
+        prover.elements([&a, &b, &c], [&values[0], &values[1]]);
+    }
+}
+
+impl Rest for WholeChain {
+    fn tested<'a>(&'a mut self, variables: &[&'a Wires]) -> Box<dyn Tested + 'a> {
+        Box::new(Chain(variables[0]))
+    }
+}
+
+impl Tested for Chain<'_> {
+    fn choices(&self) -> Vec<View<'_>> {
+        vec![self.0.view()]
+    }
+
+    fn fold_keys(&self, verifier: &mut Verifier) {
+        let [a, b, c] = self.lifted(&self.0.keys);
         verifier.fold([&a, &b, &c]);
     }
 
-    fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) -> Secret<u64> {
-        let [a, b, c] = self.columns(self.0.macs.chunks(BITS).map(lift_slice));
-        let values = self.columns(elements(values[0]));
-        let weights = prover.elements([&a, &b, &c], [&values[0], &values[1]]);
+    fn weigh(&mut self, prover: &mut Prover, sealer: &mut Sealer) -> Vec<Packed> {
+        let [a, b, c] = self.lifted(&self.0.macs);
+        let weights = prover.weigh([&a, &b, &c]);
         let mut totals = Secret::new(vec![Gf128::ZERO; self.0.len() / BYTES]);
         for (row, [a, b, _]) in self.constraints().into_iter().enumerate() {
             totals[a] ^= weights[0][row];
             totals[b] ^= weights[1][row];
         }
-        let by_bit = |&total| successors(Some(total), |weight: &Gf128| Some(weight.mul_x())).take(BITS);
-        Secret::new(totals.iter().flat_map(by_bit).map(truncate).collect())
+        let mut packed = Vec::with_capacity(self.0.len());
+        let mut by_bit = Zeroizing::new([0; BITS]);
+        for (&(mut weight), keys) in totals.iter().zip(self.0.keys.chunks(BITS)) {
+            by_bit.fill_with(|| {
+                let next = weight.mul_x();
+                truncate(std::mem::replace(&mut weight, next))
+            });
+            sealer.seal(keys, &*by_bit, &mut packed);
+        }
+        packed
     }
 }

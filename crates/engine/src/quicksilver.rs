@@ -9,7 +9,7 @@ use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 use super::wires::Held;
-use crate::circuit::LANES;
+use crate::circuit::{Blocks, LANES};
 
 /// Bytes of committed bits that mask one proof.
 pub(super) const MASK: usize = 16;
@@ -79,40 +79,22 @@ fn fold<L: Lanes>([chi, a, b, c]: [L; 4], [products, results]: &mut [L::Product;
     [on_a, L::reduce(chi.times(a))]
 }
 
-/// The sum of the weights whose bit is set, in two words.
-struct Chosen<'a>(&'a [[Gf128; LANES]], [u32; 2]);
-
-impl Vectorized for Chosen<'_> {
-    type Output = Gf128;
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) -> Gf128 {
-        let mut sum = L::splat(Gf128::ZERO);
-        for (weights, value) in self.0.iter().zip(self.1) {
-            for at in (0..LANES).step_by(L::WIDTH) {
-                sum = sum ^ L::load(&weights[at..]) & L::spread((value >> at) as u8);
-            }
-        }
-        sum.total()
-    }
-}
-
-/// Gives a·Mb + b·Ma + Mc in each lane, from the MACs of a, b and c and the values of a and b.
-struct LinearTerms<'a>(&'a [[Gf128; LANES]; 3], [u32; 2]);
+/// Turns the MAC of each c into a·Mb + b·Ma + Mc, from the MACs of a, b and c and the values of a and b.
+struct LinearTerms<'a>([&'a [Blocks]; 2], &'a mut [Blocks], &'a [[u32; 2]]);
 
 impl Vectorized for LinearTerms<'_> {
-    type Output = [Gf128; LANES];
+    type Output = ();
 
     #[inline(always)]
-    fn run<L: Lanes>(self) -> [Gf128; LANES] {
-        let Self([of_a, of_b, of_c], [a, b]) = self;
-        let mut terms = [Gf128::ZERO; LANES];
-        for at in (0..LANES).step_by(L::WIDTH) {
-            let by_a = L::load(&of_b[at..]) & L::spread((a >> at) as u8);
-            let by_b = L::load(&of_a[at..]) & L::spread((b >> at) as u8);
-            (by_a ^ by_b ^ L::load(&of_c[at..])).store(&mut terms[at..]);
+    fn run<L: Lanes>(self) {
+        let Self([of_a, of_b], of_c, values) = self;
+        for ((of_a, of_b), (of_c, [a, b])) in of_a.iter().zip(of_b).zip(of_c.iter_mut().zip(values)) {
+            for at in (0..LANES).step_by(L::WIDTH) {
+                let by_a = L::load(&of_b[at..]) & L::spread((a >> at) as u8);
+                let by_b = L::load(&of_a[at..]) & L::spread((b >> at) as u8);
+                (by_a ^ by_b ^ L::load(&of_c[at..])).store(&mut of_c[at..]);
+            }
         }
-        terms
     }
 }
 
@@ -122,7 +104,6 @@ pub(super) struct Prover {
     /// The parts of A0 and A1 that need no weights.
     #[zeroize(skip)]
     sums: TripleSums,
-    weighs: bool,
     a0: Gf128,
     a1: Gf128,
     /// The last fold's χ, then its weights.
@@ -132,25 +113,7 @@ pub(super) struct Prover {
 impl Prover {
     pub fn new(mask: Held, seed: Gf128) -> Self {
         let a1 = Gf128::from_bytes(mask.bits[..].try_into().expect("a mask has 16 bytes"));
-        Self {
-            sums: TripleSums::new(seed),
-            weighs: false,
-            a0: lift_slice(&mask.macs),
-            a1,
-            scratch: Vec::new(),
-        }
-    }
-
-    /// A prover for the linear test, which also needs each wire's weight in A1.
-    pub fn weighing(mask: Held, seed: Gf128) -> Self {
-        let mut prover = Self::new(mask, seed);
-        prover.weighs = true;
-        prover
-    }
-
-    /// Whether anyone needs the wires' weights.
-    pub fn weighs(&self) -> bool {
-        self.weighs
+        Self { sums: TripleSums::new(seed), a0: lift_slice(&mask.macs), a1, scratch: Vec::new() }
     }
 
     /// Draws the coefficients of later constraints from a new challenge.
@@ -158,30 +121,30 @@ impl Prover {
         *self.sums.coefficients() = Prg::new(seed);
     }
 
-    /// Folds 32 constraints on bits. If it weighs, returns the weights of each a and each b in A1.
-    pub fn words(&mut self, macs: &[[Gf128; LANES]; 3], values: [u32; 2]) -> [&[Gf128]; 2] {
-        if !self.weighs {
-            self.sums.add([&macs[0], &macs[1], &vectorized(LinearTerms(macs, values))]);
-            return [&[]; 2];
-        }
-        self.weigh([&macs[0], &macs[1], &macs[2]]);
-        self.a1 ^= vectorized(Chosen(self.scratch[LANES..].as_chunks().0, values));
-        self.weights()
+    /// Folds constraints on words of bits, whose a and b have these values. It uses up the MACs of each c.
+    pub fn words(&mut self, [a, b, c]: [&mut [Blocks]; 3], values: &[[u32; 2]]) {
+        vectorized(LinearTerms([a, b], c, values));
+        self.sums.add([a.as_flattened(), b.as_flattened(), c.as_flattened()]);
     }
 
     /// Folds constraints on field elements. Returns the weights of each a and each b in A1.
     pub fn elements(&mut self, macs: [&[Gf128]; 3], values: [&[Gf128]; 2]) -> [&[Gf128]; 2] {
-        self.weigh(macs);
-        let [on_a, on_b] = self.weights();
-        self.a1 ^= dot(on_a, values[0]) ^ dot(on_b, values[1]);
+        let [on_a, on_b] = self.weigh(macs);
+        let terms = dot(on_a, values[0]) ^ dot(on_b, values[1]);
+        self.a1 ^= terms;
         self.weights()
     }
 
-    /// Folds constraints on field elements for the linear test, but for their values' terms in A1, which the caller
-    /// must [add](Self::add_terms). Returns the weights of each a and each b.
-    pub fn without_values(&mut self, macs: [&[Gf128]; 3]) -> [&[Gf128]; 2] {
-        assert!(self.weighs);
-        self.weigh(macs);
+    /// Folds constraints for the linear test, but for their values' terms in A1. Returns the weights of each a and
+    /// each b, from which the test makes those terms.
+    pub fn weigh(&mut self, [a, b, c]: [&[Gf128]; 3]) -> [&[Gf128]; 2] {
+        resize(&mut self.scratch, 3 * a.len());
+        let (chi, weights) = self.scratch.split_at_mut(a.len());
+        let (on_a, on_b) = weights.split_at_mut(a.len());
+        self.sums.coefficients().fill(chi);
+        let [a0, a1] = vectorized(Fold { chi, tags: [a, b, c], on_a, on_b });
+        self.a0 ^= a0;
+        self.a1 ^= a1;
         self.weights()
     }
 
@@ -190,7 +153,7 @@ impl Prover {
         self.a1 ^= Gf128(truncated.into());
     }
 
-    /// The masked A0 and A1. If it weighs, only the [truncated](truncate) A1 counts.
+    /// The masked A0 and A1. In the linear test, only the [truncated](truncate) A1 counts.
     pub fn answer(mut self) -> [Gf128; 2] {
         let [a0, a1] = self.sums.sums();
         [self.a0 ^ a0, self.a1 ^ a1]
@@ -199,16 +162,6 @@ impl Prover {
     /// The answer as it is sent.
     pub fn proof(self) -> Vec<u8> {
         self.answer().map(Gf128::to_bytes).concat()
-    }
-
-    fn weigh(&mut self, [a, b, c]: [&[Gf128]; 3]) {
-        resize(&mut self.scratch, 3 * a.len());
-        let (chi, weights) = self.scratch.split_at_mut(a.len());
-        let (on_a, on_b) = weights.split_at_mut(a.len());
-        self.sums.coefficients().fill(chi);
-        let [a0, a1] = vectorized(Fold { chi, tags: [a, b, c], on_a, on_b });
-        self.a0 ^= a0;
-        self.a1 ^= a1;
     }
 
     fn weights(&self) -> [&[Gf128]; 2] {

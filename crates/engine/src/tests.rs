@@ -51,7 +51,7 @@ fn the_fold_of_a_circuit_has_every_lane_of_every_gate_under_a_coefficient_of_its
             |number, gate, result| {
                 let mut abc = [0; 3];
                 *result = claimed[number];
-                gate.constraint(result, &mut abc);
+                gate.constraint(result, abc.each_mut());
                 let violated = abc[0] & abc[1] ^ abc[2];
                 assert_eq!(violated == 0, *result == gate.value());
                 (0..LANES).for_each(|lane| error ^= chi.block().mask(violated >> lane & 1 == 1));
@@ -61,7 +61,7 @@ fn the_fold_of_a_circuit_has_every_lane_of_every_gate_under_a_coefficient_of_its
         let mut verifier = Verifier::new(&[Gf128::ZERO; 128], delta, seed);
         let keys = fold_keys(circuit, [&input_keys, &result_keys], &mut verifier);
         assert_eq!(verifier.finish().linear_term(Gf128::ZERO), error * delta);
-        let (outputs, _) = run_bits(circuit, [&inputs, &results], true);
+        let outputs = run_bits(circuit, [&inputs, &results], true);
         assert!(wires::bits(&outputs).map(|bit| delta.mask(bit)).eq(keys));
     }
 }

@@ -23,9 +23,11 @@ use self::polynomial::{POINTS, Point, SUBFIELD, extend};
 use super::constraints::{Forms, Lifted, Lifting, apply_form, lift_tags, operands};
 use super::lift::CHUNK;
 use super::wiring::{Bytes, Wiring};
-use crate::check::{Shortcut, Tested};
+use crate::check::{Rest, Shortcut, Tested};
 use crate::quicksilver::{Prover, Verifier, truncate};
 use crate::role::Role;
+use crate::seed::FreshSeed;
+use crate::weights::{Packed, Sealer};
 use crate::wires::{Secret, View, Wires, shift_keys, xor_bytes};
 use crate::{Demand, Engine};
 
@@ -215,31 +217,40 @@ impl Shortcut for Folded {
         self.fold.tags.len() / 8
     }
 
-    fn message(&self, seed: Gf128) -> Vec<u8> {
+    fn message(&self, seed: FreshSeed) -> Vec<u8> {
         let mut differences = self.fold.choices.to_vec();
         xor_bytes(&mut differences, &self.choices(&Point::new(seed)));
         differences
     }
 
-    fn tested<'a>(
-        &'a mut self,
-        variables: &[&'a Wires],
-        seed: Gf128,
-        message: &[u8],
-    ) -> Box<dyn Tested + 'a> {
-        let point = Point::new(seed);
-        let tags = self.tags(&point, variables);
+    fn challenged(self: Box<Self>, seed: FreshSeed, message: Vec<u8>) -> Box<dyn Rest> {
+        Box::new(Challenged { folded: *self, seed, message })
+    }
+}
+
+/// A fold that has its seed, and the borrower's message.
+struct Challenged {
+    folded: Folded,
+    seed: FreshSeed,
+    message: Vec<u8>,
+}
+
+impl Rest for Challenged {
+    fn tested<'a>(&'a mut self, variables: &[&'a Wires]) -> Box<dyn Tested + 'a> {
+        let Self { folded, seed, message } = self;
+        let point = Point::new(*seed);
+        let tags = folded.tags(&point, variables);
         let mut choices = Wires::default();
         let mut shares = Default::default();
-        if self.fold.role == Role::Borrower {
-            choices.shares = take(&mut self.fold.choices);
+        if folded.fold.role == Role::Borrower {
+            choices.shares = take(&mut folded.fold.choices);
             xor_bytes(&mut choices.shares, message);
-            choices.macs = take(&mut self.fold.tags);
+            choices.macs = take(&mut folded.fold.tags);
         } else {
-            shares = self.shares(&point);
+            shares = folded.shares(&point);
             choices.shares = vec![0; message.len()];
-            choices.keys = take(&mut self.fold.tags);
-            shift_keys(&mut choices.keys, message, *self.delta);
+            choices.keys = take(&mut folded.fold.tags);
+            shift_keys(&mut choices.keys, message, *folded.delta);
         }
         Box::new(AtPoint { choices, tags, shares })
     }
@@ -262,12 +273,13 @@ impl Tested for AtPoint {
         verifier.fold(self.tags.each_ref().map(|tags| &tags[..]));
     }
 
-    fn weigh(&mut self, prover: &mut Prover) -> Secret<u64> {
+    fn weigh(&mut self, prover: &mut Prover, sealer: &mut Sealer) -> Vec<Packed> {
         let shares = self.shares.each_ref().map(|shares| &shares[..]);
         let [on_a, on_b] = prover.elements(self.tags.each_ref().map(|tags| &tags[..]), shares);
         let weights = on_a.iter().zip(on_b).flat_map(|(&a, &b)| [a, b]);
-        Secret::new(
-            weights.flat_map(|weight| SUBFIELD.basis.map(|element| truncate(weight * element))).collect(),
-        )
+        let weights = weights.flat_map(|weight| SUBFIELD.basis.map(|element| truncate(weight * element)));
+        let mut packed = Vec::with_capacity(self.choices.len());
+        sealer.seal(&self.choices.keys, &Secret::new(weights.collect()), &mut packed);
+        packed
     }
 }

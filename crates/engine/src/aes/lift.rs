@@ -7,8 +7,9 @@ use blindnotary_crypto::{Gf128, Lanes, Planes, Vectorized, prefetch_after};
 use bytemuck::cast;
 use zeroize::Zeroizing;
 
-use super::linear::{Linear, rows, unmix_column};
+use super::linear::{Linear, rows, unaffine, unmix_column};
 use crate::Secret;
+use crate::circuit::OnLine;
 
 /// Uses folded at a time, which keeps the working set in the first-level cache. Each has at most four S-boxes.
 pub(super) const CHUNK: usize = 16;
@@ -127,37 +128,78 @@ fn scatter<L: Lanes>(register: L, places: &[usize], column: &mut Column) {
     let mut lanes = [Gf128::ZERO; 4];
     register.store(&mut lanes);
     for (&place, lane) in places[..L::WIDTH].iter().zip(lanes) {
-        column[place] = lane;
+        column[place % (4 * CHUNK)] = lane;
     }
 }
 
-/// The tags of a chunk's S-boxes, by reference, each with its place in the chunk.
+/// The tags of a chunk's S-boxes, by reference.
 pub(super) struct Sources<'a> {
-    pub inputs: Vec<(usize, &'a Tags)>,
+    pub inputs: Placed<&'a Tags, { 4 * CHUNK }>,
     /// An output, as the sum of two bytes.
-    pub singles: Vec<(usize, [&'a Tags; 2])>,
+    pub singles: Placed<[&'a Tags; 2], CHUNK>,
     /// Four outputs from that place on, whose MixColumns is the sum of two columns.
-    pub mixed: Vec<(usize, [&'a [Tags; 4]; 2])>,
+    pub mixed: Placed<[&'a [Tags; 4]; 2], CHUNK>,
 }
 
 impl Sources<'_> {
+    #[inline(always)]
     pub fn new() -> Self {
+        static NONE: [Tags; 4] = [[Gf128::ZERO; 8]; 4];
         Self {
-            inputs: Vec::with_capacity(4 * CHUNK),
-            singles: Vec::with_capacity(CHUNK),
-            mixed: Vec::with_capacity(CHUNK),
+            inputs: Placed::new(&NONE[0]),
+            singles: Placed::new([&NONE[0]; 2]),
+            mixed: Placed::new([&NONE; 2]),
         }
     }
 }
 
-/// Up to four items, with the last one repeated to make four. Lifting it again does no harm.
-#[inline(always)]
-fn padded<T: Copy>(few: &[(usize, T)]) -> ([usize; 4], [T; 4]) {
-    let [a, b, c, d] = rows(
-        #[inline(always)]
-        |i| few[i.min(few.len() - 1)],
-    );
-    ([a.0, b.0, c.0, d.0], [a.1, b.1, c.1, d.1])
+/// Up to `N` items, each with its place in the chunk.
+pub(super) struct Placed<T, const N: usize> {
+    places: [u8; N],
+    items: [T; N],
+    len: usize,
+}
+
+impl<T: Copy, const N: usize> Placed<T, N> {
+    #[inline(always)]
+    fn new(filler: T) -> Self {
+        Self { places: [0; N], items: [filler; N], len: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, place: usize, item: T) {
+        (self.places[self.len], self.items[self.len]) = (place as u8, item);
+        self.len += 1;
+    }
+
+    /// The start of each register's worth of items.
+    #[inline(always)]
+    fn starts<L: Lanes>(&self) -> impl Iterator<Item = usize> + use<L, T, N> {
+        (0..self.len).step_by(L::WIDTH)
+    }
+
+    /// Four places and items from `start` on. Past the end the last one is repeated, which does no harm.
+    #[inline(always)]
+    fn four(&self, start: usize) -> ([usize; 4], [T; 4]) {
+        let at = rows(
+            #[inline(always)]
+            |i| (start + i).min(self.len - 1) % N,
+        );
+        (
+            rows(
+                #[inline(always)]
+                |i| self.places[at[i]].into(),
+            ),
+            rows(
+                #[inline(always)]
+                |i| self.items[at[i]],
+            ),
+        )
+    }
 }
 
 /// Sets the inner products of the inputs' tags with two bases, and of the outputs' with two others.
@@ -198,21 +240,21 @@ impl Sources<'_> {
     /// Passes on the tags of every input and output.
     #[inline(always)]
     fn pour<L: Lanes>(&self, sink: &mut impl Sink) {
-        for few in self.inputs.chunks(L::WIDTH) {
-            let (places, bytes) = padded(few);
+        for start in self.inputs.starts::<L>() {
+            let (places, bytes) = self.inputs.four(start);
             for tags in &bytes[..L::WIDTH] {
                 prefetch_after(*tags);
             }
             sink.take(0, &places, &Sliced::<L>::gather(bytes));
         }
-        for few in self.singles.chunks(L::WIDTH) {
-            let (places, [a, b, c, d]) = padded(few);
+        for start in self.singles.starts::<L>() {
+            let (places, [a, b, c, d]) = self.singles.four(start);
             let sum =
                 Sliced::<L>::gather([a[0], b[0], c[0], d[0]]).xor(Sliced::gather([a[1], b[1], c[1], d[1]]));
             sink.take(1, &places, &sum);
         }
-        for few in self.mixed.chunks(L::WIDTH) {
-            let (places, [a, b, c, d]) = padded(few);
+        for start in self.mixed.starts::<L>() {
+            let (places, [a, b, c, d]) = self.mixed.four(start);
             let mut mixed = [Sliced([L::splat(Gf128::ZERO); 8]); 4];
             for (row, sum) in mixed.iter_mut().enumerate() {
                 for column in &[a[0], b[0], c[0], d[0]][..L::WIDTH] {
@@ -253,67 +295,115 @@ impl Vectorized for LiftValues<'_> {
     }
 }
 
-/// Gives each bit its truncated weight, from the weights of its byte and of that byte's square.
-pub(super) struct WeighBits<'a> {
-    pub on_powers: &'a [Column; 2],
-    pub on_bits: &'a mut [[[u64; 8]; 4]],
+/// The truncated weights of a byte's wires.
+pub(super) type Weights = OnLine<[u64; 8]>;
+
+/// The weight of each bit of a byte in each lane. Weights flow from a step's result to its operand, so these
+/// operations are the transposes of those on [`Sliced`].
+#[derive(Clone, Copy)]
+struct Weighed<L>([L; 8]);
+
+impl<L: Lanes> Linear for Weighed<L> {
+    #[inline(always)]
+    fn xor(self, other: Self) -> Self {
+        Self(each_bit!(|bit| self.0[bit] ^ other.0[bit]))
+    }
+
+    #[inline(always)]
+    fn rotate(self, left: usize) -> Self {
+        Self(each_bit!(|bit| self.0[(bit + left) % 8]))
+    }
+
+    #[inline(always)]
+    fn double(self) -> Self {
+        let [w0, w1, w2, w3, w4, w5, w6, w7] = self.0;
+        Self([w1, w2, w3, w4, w5, w6, w7, w0 ^ w1 ^ w3 ^ w4])
+    }
 }
 
 /// Each bit's image times that of its square.
 const CUBES: [Gf128; 8] = each_bit!(|bit| BASIS[bit].mul_const(BASIS_SQUARED[bit]));
+
+impl<L: Lanes> Weighed<L> {
+    /// From the weights of the bytes at these places, and of their squares.
+    #[inline(always)]
+    fn new([on_bytes, on_squares]: &[Column; 2], places: [usize; 4]) -> Self {
+        let places = rows(
+            #[inline(always)]
+            |lane| places[lane] % (4 * CHUNK),
+        );
+        let plain = L::gather(rows(
+            #[inline(always)]
+            |lane| &on_bytes[places[lane]],
+        ));
+        let squared = L::gather(rows(
+            #[inline(always)]
+            |lane| &on_squares[places[lane]],
+        ));
+        // Winograd's method again, so all bits share one of their two products. Bit 0 is the element 1.
+        let shared = plain.times(squared);
+        Self(each_bit!(|bit| if bit == 0 {
+            plain ^ squared
+        } else {
+            let own = (plain ^ L::splat(BASIS_SQUARED[bit])).times(squared ^ L::splat(BASIS[bit]));
+            L::reduce(own ^ shared) ^ L::splat(CUBES[bit])
+        }))
+    }
+
+    #[inline(always)]
+    fn scatter(&self, places: [usize; 4], weights: &mut [Weights; 4 * CHUNK]) {
+        for (pair, &[even, odd]) in self.0.as_chunks().0.iter().enumerate() {
+            let mut lanes = [Gf128::ZERO; 4];
+            even.lows(odd).store(&mut lanes);
+            for (&place, lane) in places[..L::WIDTH].iter().zip(lanes) {
+                weights[place % (4 * CHUNK)].0.as_chunks_mut().0[pair] = cast::<_, [u64; 2]>(lane);
+            }
+        }
+    }
+}
+
+/// The transpose of [`LiftTags`]. From the weights of x, x², y and y², it gives those of the bits of each S-box's
+/// input, and of the sums of bytes from which the outputs follow.
+pub(super) struct WeighBits<'a> {
+    pub sources: &'a Sources<'a>,
+    pub on_powers: &'a [[Column; 2]; 2],
+    pub on_bits: &'a mut [[Weights; 4 * CHUNK]; 2],
+}
 
 impl Vectorized for WeighBits<'_> {
     type Output = ();
 
     #[inline(always)]
     fn run<L: Lanes>(self) {
-        for (first, on_bits) in (0..).step_by(4).zip(self.on_bits) {
-            let mut weights = [[Gf128::ZERO; 4]; 4];
-            for at in (0..4).step_by(L::WIDTH) {
-                let plain = L::load(&self.on_powers[0][first + at..]);
-                let squared = L::load(&self.on_powers[1][first + at..]);
-                // Winograd's method again, so all bits share one of their two products. Bit 0 is the element 1.
-                let shared = plain.times(squared);
-                let on_bit = each_bit!(|bit| if bit == 0 {
-                    plain ^ squared
-                } else {
-                    let own = (plain ^ L::splat(BASIS_SQUARED[bit])).times(squared ^ L::splat(BASIS[bit]));
-                    L::reduce(own ^ shared) ^ L::splat(CUBES[bit])
-                });
-                for (both, weights) in on_bit.as_chunks::<2>().0.iter().zip(&mut weights) {
-                    both[0].lows(both[1]).store(&mut weights[at..]);
-                }
-            }
-            *on_bits = bytemuck::cast(rows(|byte| rows(|pair| weights[pair][byte])));
+        let Self { sources: Sources { inputs, singles, mixed }, on_powers: [on_x, on_y], on_bits } = self;
+        for start in inputs.starts::<L>() {
+            let places = rows(
+                #[inline(always)]
+                |lane| start + lane,
+            );
+            Weighed::<L>::new(on_x, places).scatter(places, &mut on_bits[0]);
         }
-    }
-}
-
-/// The sum of the weights of the bits that are set, in constant time.
-pub(super) struct SumChosen<'a> {
-    pub on_bits: &'a [[u64; 8]],
-    pub bytes: &'a [u8],
-}
-
-impl Vectorized for SumChosen<'_> {
-    type Output = u64;
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) -> u64 {
-        // Each half keeps one bit of the byte, which the addition carries to its top.
-        const BITS: [u64; 8] = each_bit!(|bit| 1 << bit);
-        let bits: [Gf128; 4] = cast(BITS);
-        let below_top = L::splat(cast([u64::MAX >> 1; 2]));
-        let mut sum = L::splat(Gf128::ZERO);
-        for (&weights, &byte) in self.on_bits.iter().zip(self.bytes) {
-            let weights: [Gf128; 4] = cast(weights);
-            for at in (0..4).step_by(L::WIDTH) {
-                let own = L::splat(cast([u64::from(byte); 2])) & L::load(&bits[at..]);
-                sum = sum ^ L::load(&weights[at..]) & own.add_halves(below_top).negative_halves();
+        for start in singles.starts::<L>() {
+            let (places, _) = singles.four(start);
+            unaffine(Weighed::<L>::new(on_y, places)).scatter(places, &mut on_bits[1]);
+        }
+        for start in mixed.starts::<L>() {
+            let (places, _) = mixed.four(start);
+            // The transpose of a circulant matrix is that matrix with both indices reversed.
+            let reversed = |row: usize| {
+                rows(
+                    #[inline(always)]
+                    |lane| places[lane] + 3 - row,
+                )
+            };
+            let mut column = [Weighed([L::splat(Gf128::ZERO); 8]); 4];
+            for (row, weights) in column.iter_mut().enumerate() {
+                *weights = unaffine(Weighed::<L>::new(on_y, reversed(row)));
+            }
+            for (row, weights) in unmix_column(column).iter().enumerate() {
+                weights.scatter(reversed(row), &mut on_bits[1]);
             }
         }
-        let [low, high]: [u64; 2] = cast(sum.total());
-        low ^ high
     }
 }
 
@@ -333,13 +423,12 @@ mod tests {
         let sides = [(); 2].map(|()| [(); 2].map(|()| [(); 8].map(|()| prg.block())));
         let bases = Bases::new(sides, [(); 2].map(|()| [prg.block(), prg.block()]));
         for singles in [0, 3, CHUNK] {
-            let mixed =
-                (0..CHUNK - singles).map(|i| (singles + 4 * i, [&words[CHUNK + i], &words[2 * CHUNK + i]]));
-            let sources = Sources {
-                inputs: bytes[..4 * CHUNK - 3 * singles].iter().enumerate().collect(),
-                singles: (0..singles).map(|i| (i, [&bytes[100 + i], &bytes[150 + i]])).collect(),
-                mixed: mixed.collect(),
-            };
+            let mut sources = Sources::new();
+            (0..4 * CHUNK - 3 * singles).for_each(|i| sources.inputs.push(i, &bytes[i]));
+            (0..singles).for_each(|i| sources.singles.push(i, [&bytes[100 + i], &bytes[150 + i]]));
+            for i in 0..CHUNK - singles {
+                sources.mixed.push(singles + 4 * i, [&words[CHUNK + i], &words[2 * CHUNK + i]]);
+            }
             let [mut portable, mut best] = [[[[Gf128::ZERO; 4 * CHUNK]; 2]; 2]; 2];
             portably(LiftTags { sources: &sources, bases: &bases, columns: &mut portable });
             vectorized(LiftTags { sources: &sources, bases: &bases, columns: &mut best });

@@ -28,26 +28,6 @@ impl Linear for u8 {
     }
 }
 
-/// Each bit's weight in a sum. Weights flow from a step's result to its operand, so these
-/// operations are the transposes of the ones above.
-impl Linear for [u64; 8] {
-    #[inline(always)]
-    fn xor(self, other: Self) -> Self {
-        std::array::from_fn(|bit| self[bit] ^ other[bit])
-    }
-
-    #[inline(always)]
-    fn rotate(self, left: usize) -> Self {
-        std::array::from_fn(|bit| self[(bit + left) % 8])
-    }
-
-    #[inline(always)]
-    fn double(self) -> Self {
-        let [w0, w1, w2, w3, w4, w5, w6, w7] = self;
-        [w1, w2, w3, w4, w5, w6, w7, w0 ^ w1 ^ w3 ^ w4]
-    }
-}
-
 /// A column from its rows. Unlike `array::from_fn`, this is always unrolled.
 #[inline(always)]
 pub(super) fn rows<B>(row: impl Fn(usize) -> B) -> [B; 4] {
@@ -61,6 +41,14 @@ pub(super) fn mix_column<B: Linear>(column: [B; 4]) -> [B; 4] {
         #[inline(always)]
         |row| column[row].xor(total).xor(column[row].xor(column[(row + 1) % 4]).double()),
     )
+}
+
+/// [`mix_column`] of a word's bytes, all at once.
+#[inline(always)]
+pub(super) fn mix_word(column: u32) -> u32 {
+    let pairs = column ^ column.rotate_right(8);
+    let doubled = (pairs & 0x7f7f_7f7f) << 1 ^ (pairs >> 7 & 0x0101_0101).wrapping_mul(0x1b);
+    column ^ pairs ^ pairs.rotate_right(16) ^ doubled
 }
 
 /// The inverse of [`mix_column`], which is also its cube.

@@ -10,7 +10,7 @@ use blindnotary_mpc::{Error, Link};
 
 use super::table::Table;
 use super::tower::Tower;
-use super::wiring::Wiring;
+use super::wiring::{KeySize, Stream, Wiring};
 use crate::channel::Outgoing;
 use crate::role::Role;
 use crate::supply::{Lot, Voucher};
@@ -58,17 +58,17 @@ pub(super) struct Masks {
 }
 
 /// How many masks each round has.
-fn counts(wiring: &Wiring) -> impl Iterator<Item = usize> {
-    wiring.rounds.iter().map(|round| round.sboxes.len().next_multiple_of(GROUP))
+fn counts(size: KeySize, streams: &[Stream]) -> impl Iterator<Item = usize> {
+    Wiring::counts(size, streams).map(|count| count.next_multiple_of(GROUP))
 }
 
 impl Masks {
-    pub fn demand(towers: Towers, wiring: &Wiring) -> Demand {
+    pub fn demand(towers: Towers, size: KeySize, streams: &[Stream]) -> Demand {
         let for_round = |(round, count)| {
             let for_shares = if towers.has(round) { Tower::demand(count) } else { Table::demand(count) };
             Demand::each(8 * count) + for_shares
         };
-        counts(wiring).enumerate().map(for_round).sum()
+        counts(size, streams).enumerate().map(for_round).sum()
     }
 
     /// Draws each r, and starts on each round's shares. The rest of their set-up travels in parcels.
@@ -76,14 +76,15 @@ impl Masks {
         engine: &mut Engine,
         link: &mut impl Link,
         towers: Towers,
-        wiring: &Wiring,
+        size: KeySize,
+        streams: &[Stream],
     ) -> Result<(Self, VecDeque<Sboxes>), Error> {
         let mut count = 0;
         let place = |len| {
             count += len;
             count - len..count
         };
-        let places: Vec<Range<usize>> = counts(wiring).map(place).collect();
+        let places: Vec<Range<usize>> = counts(size, streams).map(place).collect();
         let Engine { party, supply, .. } = engine;
         let masks = if party.role == Role::Notary {
             let notarys = supply.own.shelf.take_last(count);
@@ -162,7 +163,7 @@ impl Masks {
             for (used, round) in self.used(wiring).zip(&wiring.rounds) {
                 tags.copy_within(8 * used.start..8 * used.end, 8 * round.sboxes.start);
             }
-            tags.truncate(8 * wiring.sboxes.len());
+            tags.truncate(8 * wiring.sboxes);
         }
         Ok(both)
     }

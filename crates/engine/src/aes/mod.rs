@@ -7,6 +7,7 @@ mod linear;
 mod masks;
 mod monomials;
 mod rounds;
+mod stages;
 mod steps;
 mod table;
 #[cfg(test)]
@@ -22,8 +23,8 @@ use self::fold::Fold;
 pub use self::masks::Towers;
 use self::masks::{Masks, Sboxes};
 use self::rounds::Rounds;
-use self::wiring::Wiring;
 pub use self::wiring::{KeySize, Stream};
+use self::wiring::{ROUND_KEYS, Wiring};
 use crate::{Demand, Engine, Pace, Wires};
 
 /// A fold is for all the blocks that were prepared, and costs as much as a plain test of this part of them.
@@ -40,6 +41,10 @@ pub struct Cipher {
     fold: Option<Box<Fold>>,
 }
 
+fn blocks(streams: &[Stream]) -> usize {
+    streams.iter().map(|stream| stream.counters.len()).sum()
+}
+
 impl Cipher {
     /// Builds the table S-box's constants now, which the first round would otherwise do.
     pub fn build_tables() {
@@ -48,10 +53,12 @@ impl Cipher {
 
     /// What encrypting these streams needs.
     pub fn demand(towers: Towers, size: KeySize, streams: &[Stream]) -> Demand {
-        let wiring = Wiring::new(size, streams);
-        Masks::demand(towers, &wiring)
-            + Demand::each(8 * (size.first_columns() + 16 * wiring.blocks))
-            + Demand::tested(8 * wiring.sizes().iter().sum::<usize>())
+        let outputs = 16 * blocks(streams);
+        let committed =
+            Wiring::counts(size, streams).sum::<usize>() + ROUND_KEYS * (size.rounds() + 1) + outputs;
+        Masks::demand(towers, size, streams)
+            + Demand::each(8 * (size.first_columns() + outputs))
+            + Demand::tested(8 * committed)
     }
 
     /// Starts for streams of at most these lengths, whose prefixes don't matter yet. The borrower waits
@@ -63,7 +70,7 @@ impl Cipher {
         size: KeySize,
         streams: &[Stream],
     ) -> Result<Self, Error> {
-        let (masks, sboxes) = Masks::start(engine, link, towers, &Wiring::new(size, streams)).await?;
+        let (masks, sboxes) = Masks::start(engine, link, towers, size, streams).await?;
         Ok(Self { size, capacity: streams.to_vec(), masks, sboxes, fold: None })
     }
 
@@ -107,7 +114,6 @@ impl Cipher {
         // The rounds spread what bulk is left over their own flights.
         engine.party.channel.set_pace(Pace::default());
         engine.answer(link).await?;
-        let blocks = |streams: &[Stream]| streams.iter().map(|stream| stream.counters.len()).sum::<usize>();
         let fold = self.fold.take().filter(|_| FOLD_SAVES * blocks(streams) > blocks(&self.capacity));
         let mut longest = streams.to_vec();
         if fold.is_some() {

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use blindnotary_mpc::{Error, Link};
 
-use super::constraints::{SharedBlocks, Stages};
+use super::constraints::SharedBlocks;
 use super::fold::Fold;
 use super::masks::{Masks, Method, Sboxes};
+use super::stages::Stages;
 use super::steps::State;
 use super::wiring::{KEYS, KeySize, Stream, Wiring};
 use crate::check::Challenge;
@@ -54,8 +55,8 @@ impl Rounds {
             own_bits: masks.own_bits(&wiring),
             masks,
             shares: wiring.start(&given.shares),
-            results: Secret::new(Vec::with_capacity(wiring.sboxes.len())),
-            announced: Vec::with_capacity(wiring.sboxes.len()),
+            results: Secret::new(Vec::with_capacity(wiring.sboxes)),
+            announced: Vec::with_capacity(wiring.sboxes),
             blocks: SharedBlocks {
                 wiring: wiring.into(),
                 wires: [Wires::default(), given, Wires::default()],
@@ -145,8 +146,7 @@ impl Rounds {
             self.announced.extend(engine.party.channel.recv(link, masked.len()).await?);
             offsets.extend(masked);
             xor_bytes(&mut offsets, &self.announced);
-            engine.list.push_with(self.blocks, fold.with_offsets(wiring, &offsets, *engine.party.delta));
-            // A fold takes 64 bits from its seed, which a notary could grind if they were hashed.
+            engine.list.push_shortened(self.blocks, fold.with_offsets(wiring, &offsets, *engine.party.delta));
             engine.challenge(link).await?;
         } else {
             let challenge = engine.hashed_stage(&wiring.constants());
@@ -247,8 +247,7 @@ impl Rounds {
         let SharedBlocks { wiring, wires: [inputs, ..] } = &mut self.blocks;
         if inputs.is_empty() {
             let [mut macs, mut keys] = self.masks.take_tags(engine, link, wiring).await?;
-            *inputs =
-                Wires { shares: vec![0; wiring.sboxes.len()], macs: take(&mut macs), keys: take(&mut keys) };
+            *inputs = Wires { shares: vec![0; wiring.sboxes], macs: take(&mut macs), keys: take(&mut keys) };
         }
         let new = self.joined..self.announced.len();
         self.joined = new.end;

@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use blindnotary_crypto::{Secret, gf8, widened};
 
-use super::linear::mix_column;
+use super::linear::{mix_word, rows};
 use super::wiring::{Bytes, ROUND_KEYS, Sbox, Use, Wiring};
-use crate::wires::xor_bytes;
 
 /// Each of a wiring's [`Bytes`].
 pub(super) type State = [Secret<u8>; 3];
@@ -23,9 +22,13 @@ impl Wiring {
     pub fn inputs<'a>(&self, round: usize, constants: u8, state: &'a mut State) -> &'a mut [u8] {
         let sboxes = self.rounds[round].sboxes.clone();
         let bytes: Bytes<&mut [u8]> = state.each_mut().map(|bytes| &mut bytes[..]).into();
-        for sbox in sboxes.clone() {
-            let Sbox(input, constant) = self.sboxes[sbox];
+        for (sbox, &Sbox(input, constant)) in self.first.iter().enumerate().filter(|_| round == 0) {
             bytes.inputs[sbox] = bytes[input] ^ constant & constants;
+        }
+        for used in &self.uses[self.rounds[round].key_uses.clone()] {
+            if let Use::Single { source, input, .. } = *used {
+                bytes.inputs[source as usize] = bytes[input];
+            }
         }
         &mut bytes.inputs[sboxes]
     }
@@ -48,7 +51,7 @@ impl Wiring {
     /// Every byte's value under the given round keys, in constant time.
     pub fn compute(&self, given: &[u8]) -> State {
         let mut state = self.start(given);
-        let mut results = Secret::new(Vec::with_capacity(self.sboxes.len()));
+        let mut results = Secret::new(Vec::with_capacity(self.sboxes));
         for round in 0..self.rounds.len() {
             results.extend_from_slice(self.inputs(round, u8::MAX, &mut state));
             results[self.rounds[round].sboxes.clone()].chunks_mut(LANES).for_each(substitute);
@@ -82,12 +85,14 @@ fn apply(uses: &[Use], results: &[u8], constants: u8, bytes: &mut Bytes<&mut [u8
     for used in uses {
         match *used {
             Use::Column { sources, key, next } => {
-                let column = &mut bytes.inputs[next..next + 4];
-                column.copy_from_slice(&mix_column(sources.map(|source| results[source])));
-                xor_bytes(column, &bytes.round_keys[key..]);
+                let outputs = u32::from_le_bytes(rows(|row| results[sources[row] as usize]));
+                let key = bytes.round_keys[key as usize..].first_chunk().expect("a column has four bytes");
+                let column = mix_word(outputs) ^ u32::from_le_bytes(*key);
+                bytes.inputs[next as usize..][..4].copy_from_slice(&column.to_le_bytes());
             }
-            Use::Single { source, key, constant, result } => {
-                bytes[result] = results[source] ^ bytes.round_keys[key] ^ constant & constants;
+            Use::Single { source, key, constant, result, .. } => {
+                bytes[result] =
+                    results[source as usize] ^ bytes.round_keys[key as usize] ^ constant & constants;
             }
         }
     }

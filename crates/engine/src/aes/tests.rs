@@ -14,17 +14,18 @@ use crate::wires::shift_keys;
 
 /// The x and y of each S-box that a use constrains.
 fn operands(wiring: &Wiring, used: &Use, bytes: &Bytes<&[u8]>) -> Vec<[Gf128; 2]> {
-    let outputs: Vec<(usize, u8)> = match *used {
+    let outputs: Vec<(Sbox, u8)> = match *used {
         Use::Column { sources, key, next } => {
+            let [key, next] = [key as usize, next as usize];
             let mixed = std::array::from_fn(|row| bytes.inputs[next + row] ^ bytes.round_keys[key + row]);
-            sources.into_iter().zip(mix_column(mix_column(mix_column(mixed)))).collect()
+            let sboxes = sources.map(|source| wiring.sbox(source));
+            sboxes.into_iter().zip(mix_column(mix_column(mix_column(mixed)))).collect()
         }
-        Use::Single { source, key, constant, result } => {
-            vec![(source, bytes[result] ^ bytes.round_keys[key] ^ constant)]
+        Use::Single { input, key, constant, result, .. } => {
+            vec![(Sbox(input, 0), bytes[result] ^ bytes.round_keys[key as usize] ^ constant)]
         }
     };
-    let pair = |(source, output): (usize, u8)| {
-        let Sbox(input, constant) = wiring.sboxes[source];
+    let pair = |(Sbox(input, constant), output): (Sbox, u8)| {
         [bytes[input] ^ constant, (0..=u8::MAX).find(|&y| gf8::affine(y) == output).unwrap()].map(gf8::embed)
     };
     outputs.into_iter().map(pair).collect()
@@ -40,7 +41,7 @@ fn the_fold_has_both_constraints_of_every_use_under_coefficients_of_their_own() 
         let stream = |key, counters| Stream { key, prefix: *b"twelve bytes", counters };
         let size = if blocks % 2 == 0 { KeySize::Aes128 } else { KeySize::Aes256 };
         let wiring = Wiring::new(size, &[stream(1, 0..1), stream(0, 1..1 + blocks)]);
-        let wires = [wiring.sboxes.len(), ROUND_KEYS * (size.rounds() + 1), 16 * wiring.blocks].map(|len| {
+        let wires = [wiring.sboxes, ROUND_KEYS * (size.rounds() + 1), 16 * wiring.blocks].map(|len| {
             let mut shares = vec![0; len];
             let mut keys = vec![Gf128::ZERO; 8 * len];
             prg.fill_bytes(&mut shares);
@@ -60,5 +61,18 @@ fn the_fold_has_both_constraints_of_every_use_under_coefficients_of_their_own() 
         let mut verifier = Verifier::new(&[Gf128::ZERO; 128], delta, seed);
         SharedBlocks { wiring: wiring.into(), wires }.fold_keys(&mut verifier);
         assert_eq!(verifier.finish().linear_term(Gf128::ZERO), error * delta, "{blocks} blocks");
+    }
+}
+
+/// The demand and the masks follow from the counts, and the rounds from the wiring.
+#[test]
+fn the_counts_are_those_of_the_wiring() {
+    for size in [KeySize::Aes128, KeySize::Aes256] {
+        for counters in [0..1, 1..2, 1..255, 1..256, 1..257, 1..258, 200..300, 1..1100, 65_000..66_000] {
+            let stream = |key, counters| Stream { key, prefix: *b"twelve bytes", counters };
+            let streams = [stream(1, 0..1), stream(0, counters)];
+            let rounds = Wiring::new(size, &streams).rounds;
+            assert!(Wiring::counts(size, &streams).eq(rounds.iter().map(|round| round.sboxes.len())));
+        }
     }
 }

@@ -16,10 +16,10 @@ use std::array::from_fn;
 use blindnotary_crypto::{Gf128, Prg, gf8, widened};
 use blindnotary_mpc::{Error, Link};
 
-use self::subfield::{TABLES, Tables, apply, for_secret, total, widen};
+use self::subfield::{TABLES, Tables, apply, for_secret};
 use super::monomials::{Monomials, WITHOUT, all, monomials, spread, squeeze};
 use crate::channel::Incoming;
-use crate::packing::{pack, unpack};
+use crate::packing::{pack, total, unpack, widen};
 use crate::role::Role;
 use crate::{Demand, Engine, Party, Secret};
 

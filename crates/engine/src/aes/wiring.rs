@@ -1,7 +1,6 @@
 //! Which S-boxes some counter blocks need, and how they connect. Only the streams' lengths shape
 //! the wiring; their prefixes appear as constants.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use blindnotary_crypto::gf8;
@@ -49,14 +48,17 @@ pub struct Stream {
     pub counters: Range<u32>,
 }
 
+/// The position of an S-box or a byte. Each pass reads every [`Use`] from cold memory, so they are small.
+pub(super) type Index = u32;
+
 /// A committed byte.
 #[derive(Clone, Copy)]
 pub(super) enum Byte {
     /// What was announced for this S-box, plus both parties' random bytes.
-    Input(usize),
+    Input(Index),
     /// Counted by round, then key, then position.
-    RoundKey(usize),
-    Output(usize),
+    RoundKey(Index),
+    Output(Index),
 }
 
 /// An S-box, whose input is a committed byte plus a constant.
@@ -72,9 +74,9 @@ pub(super) struct Sbox(pub Byte, pub u8);
 pub(super) enum Use {
     /// The inputs of the four S-boxes from `next` on are MixColumns of the outputs of `sources`,
     /// plus the round key's bytes from `key` on.
-    Column { sources: [usize; 4], key: usize, next: usize },
-    /// `result` is the output of `source`, plus the round key's byte `key`, plus a constant.
-    Single { source: usize, key: usize, constant: u8, result: Byte },
+    Column { sources: [Index; 4], key: Index, next: Index },
+    /// `result` is the output of `source`, whose input is `input`, plus the round key's byte `key`, plus a constant.
+    Single { source: Index, input: Byte, key: Index, constant: u8, result: Byte },
 }
 
 /// The S-boxes that one flight announces, and the uses of their outputs.
@@ -88,7 +90,10 @@ pub(super) struct Round {
 
 #[derive(Clone, Default)]
 pub(super) struct Wiring {
-    pub sboxes: Vec<Sbox>,
+    /// The number of S-boxes.
+    pub sboxes: usize,
+    /// Those of the blocks' first round, which come first.
+    pub first: Vec<Sbox>,
     pub uses: Vec<Use>,
     pub rounds: Vec<Round>,
     pub blocks: usize,
@@ -99,7 +104,7 @@ pub(super) struct Wiring {
 }
 
 /// The S-box at each position of a block, with the block's key.
-type State = (usize, [usize; 16]);
+type State = (Index, [Index; 16]);
 
 impl Wiring {
     pub fn new(size: KeySize, streams: &[Stream]) -> Self {
@@ -107,7 +112,7 @@ impl Wiring {
         let mut wiring = Self { given: ROUND_KEYS * size.span(), ..Self::default() };
         let mut states = wiring.first_round(streams);
         wiring.blocks = states.len();
-        wiring.sboxes.reserve(rounds * (16 * wiring.blocks + 4 * KEYS));
+        wiring.sboxes = wiring.first.len();
         wiring.uses.reserve(rounds * (4 * wiring.blocks + 4 * KEYS) + 12 * wiring.blocks);
         let mut first_sbox = 0;
         for round in 1..=rounds {
@@ -115,7 +120,7 @@ impl Wiring {
             if round >= size.span() {
                 wiring.key_schedule(size.span(), round);
             }
-            let sboxes = first_sbox..wiring.sboxes.len();
+            let sboxes = first_sbox..wiring.sboxes;
             let middle = wiring.uses.len();
             first_sbox = sboxes.end;
             if round < rounds {
@@ -132,38 +137,61 @@ impl Wiring {
         wiring
     }
 
+    /// The number of S-boxes in each round, for far less than the wiring costs.
+    pub fn counts(size: KeySize, streams: &[Stream]) -> impl Iterator<Item = usize> + use<> {
+        let blocks: usize = streams.iter().map(|stream| stream.counters.len()).sum();
+        let used = || streams.iter().map(|stream| &stream.counters).filter(|counters| !counters.is_empty());
+        let values = |counters: &Range<u32>, low: u32| {
+            (((counters.end - 1) >> low) - (counters.start >> low)).min(255) + 1
+        };
+        let in_counters =
+            used().flat_map(|it| [0, 8, 16, 24].map(|low| values(it, low) as usize)).sum::<usize>();
+        let shared = [12 * used().count() + in_counters, 4 * in_counters];
+        (0..size.rounds()).map(move |round| {
+            shared.get(round).unwrap_or(&(16 * blocks)) + if round + 1 < size.span() { 0 } else { 4 * KEYS }
+        })
+    }
+
+    /// One of the S-boxes that a column uses.
+    #[inline(always)]
+    pub fn sbox(&self, source: Index) -> Sbox {
+        self.first.get(source as usize).copied().unwrap_or(Sbox(Byte::Input(source), 0))
+    }
+
     /// Gives the last streams the prefixes of these, which changes only constants.
     pub fn set_last_prefixes(&mut self, streams: &[Stream]) {
         for (&first, stream) in self.prefixes.iter().rev().zip(streams.iter().rev()) {
-            self.sboxes[first..].iter_mut().zip(stream.prefix).for_each(|(sbox, byte)| sbox.1 = byte);
+            self.first[first..].iter_mut().zip(stream.prefix).for_each(|(sbox, byte)| sbox.1 = byte);
         }
     }
 
     /// Every byte of the blocks, as the first round adds it.
     pub fn constants(&self) -> Vec<u8> {
-        self.sboxes[self.rounds[0].sboxes.clone()].iter().map(|sbox| sbox.1).collect()
+        self.rounds[0].sboxes.clone().map(|sbox| self.sbox(sbox as Index).1).collect()
     }
 
     /// The lengths of its [`Bytes`].
     pub fn sizes(&self) -> [usize; 3] {
-        [self.sboxes.len(), ROUND_KEYS * (self.rounds.len() + 1), 16 * self.blocks]
+        [self.sboxes, ROUND_KEYS * (self.rounds.len() + 1), 16 * self.blocks]
     }
 
     /// Blocks of one stream share the S-box at each position where their bytes are equal.
     fn first_round(&mut self, streams: &[Stream]) -> Vec<State> {
-        let mut states = Vec::new();
-        for stream in streams {
-            self.prefixes.push(self.sboxes.len());
-            let mut known = vec![[None; 256]; 16];
-            let mut block = [0; 16];
-            block[..12].copy_from_slice(&stream.prefix);
+        let mut states = Vec::with_capacity(streams.iter().map(|stream| stream.counters.len()).sum());
+        for stream in streams.iter().filter(|stream| !stream.counters.is_empty()) {
+            self.prefixes.push(self.first.len());
+            let mut add = |position: usize, byte| {
+                self.first.push(Sbox(Byte::RoundKey((16 * stream.key + position) as Index), byte));
+                self.first.len() as Index - 1
+            };
+            let mut sboxes = [0; 16];
+            (0..12).for_each(|i| sboxes[i] = add(i, stream.prefix[i]));
+            let mut known = [[None; 256]; 4];
             for counter in stream.counters.clone() {
-                block[12..].copy_from_slice(&counter.to_be_bytes());
-                let sboxes = std::array::from_fn(|i| {
-                    let sbox = Sbox(Byte::RoundKey(16 * stream.key + i), block[i]);
-                    *known[i][usize::from(block[i])].get_or_insert_with(|| self.add(sbox))
-                });
-                states.push((stream.key, sboxes));
+                for (i, byte) in counter.to_be_bytes().into_iter().enumerate() {
+                    sboxes[12 + i] = *known[i][usize::from(byte)].get_or_insert_with(|| add(12 + i, byte));
+                }
+                states.push((stream.key as Index, sboxes));
             }
         }
         states
@@ -177,55 +205,60 @@ impl Wiring {
         };
         for new in (0..KEYS).map(|key| ROUND_KEYS * round + 16 * key) {
             for i in 0..4 {
-                let source = self.add(Sbox(Byte::RoundKey(new - ROUND_KEYS + 12 + (i + rotation) % 4), 0));
+                let source = self.add(1);
                 self.uses.push(Use::Single {
                     source,
-                    key: new - span * ROUND_KEYS + i,
+                    input: Byte::RoundKey((new - ROUND_KEYS + 12 + (i + rotation) % 4) as Index),
+                    key: (new - span * ROUND_KEYS + i) as Index,
                     constant: if i == 0 { round_constant } else { 0 },
-                    result: Byte::RoundKey(new + i),
+                    result: Byte::RoundKey((new + i) as Index),
                 });
             }
         }
     }
 
     /// Moves every state on by a round. After round 1, blocks that differ in one byte still share
-    /// three columns.
+    /// three columns. Each column has one byte of the counter, whose S-box tells it from the others.
     fn columns(&mut self, round: usize, states: &mut [State]) {
-        let mut known = HashMap::new();
+        let mut known = vec![None; if round == 1 { self.first.len() } else { 0 }];
         for (key, state) in states {
             let shifted = shift_rows(state);
-            for (column, &sources) in shifted.as_chunks().0.iter().enumerate() {
+            for (column, &sources) in shifted.as_chunks::<4>().0.iter().enumerate() {
                 let mut add = || {
-                    let key = ROUND_KEYS * round + 16 * *key + 4 * column;
-                    let next = self.sboxes.len();
-                    self.sboxes.extend((next..next + 4).map(|sbox| Sbox(Byte::Input(sbox), 0)));
+                    let key = (ROUND_KEYS * round + 4 * column) as Index + 16 * *key;
+                    let next = self.add(4);
                     self.uses.push(Use::Column { sources, key, next });
                     next
                 };
-                let next = if round == 1 { *known.entry(sources).or_insert_with(add) } else { add() };
-                (0..4).for_each(|row| state[4 * column + row] = next + row);
+                let next = match known.get_mut(sources[3 - column] as usize) {
+                    Some(known) => *known.get_or_insert_with(add),
+                    None => add(),
+                };
+                (0..4).for_each(|row| state[4 * column + row] = next + row as Index);
             }
         }
     }
 
     fn last_round(&mut self, round: usize, states: &[State]) {
-        for (block, (key, state)) in states.iter().enumerate() {
-            self.uses.extend(shift_rows(state).into_iter().enumerate().map(|(i, source)| Use::Single {
+        for (block, (key, state)) in (0..).zip(states) {
+            self.uses.extend((0..16).zip(shift_rows(state)).map(|(i, source)| Use::Single {
                 source,
-                key: ROUND_KEYS * round + 16 * key + i,
+                input: Byte::Input(source),
+                key: (ROUND_KEYS * round) as Index + 16 * key + i,
                 constant: 0,
                 result: Byte::Output(16 * block + i),
             }));
         }
     }
 
-    fn add(&mut self, sbox: Sbox) -> usize {
-        self.sboxes.push(sbox);
-        self.sboxes.len() - 1
+    /// The first of `count` new S-boxes.
+    fn add(&mut self, count: usize) -> Index {
+        self.sboxes += count;
+        (self.sboxes - count) as Index
     }
 }
 
-fn shift_rows(state: &[usize; 16]) -> [usize; 16] {
+fn shift_rows(state: &[Index; 16]) -> [Index; 16] {
     std::array::from_fn(|i| state[(i + 4 * (i % 4)) % 16])
 }
 
@@ -245,21 +278,23 @@ impl<S> From<[S; 3]> for Bytes<S> {
 impl<T, S: std::ops::Deref<Target = [T]>> std::ops::Index<Byte> for Bytes<S> {
     type Output = T;
 
+    #[inline(always)]
     fn index(&self, byte: Byte) -> &T {
         match byte {
-            Byte::Input(i) => &self.inputs[i],
-            Byte::RoundKey(i) => &self.round_keys[i],
-            Byte::Output(i) => &self.outputs[i],
+            Byte::Input(i) => &self.inputs[i as usize],
+            Byte::RoundKey(i) => &self.round_keys[i as usize],
+            Byte::Output(i) => &self.outputs[i as usize],
         }
     }
 }
 
 impl<T> std::ops::IndexMut<Byte> for Bytes<&mut [T]> {
+    #[inline(always)]
     fn index_mut(&mut self, byte: Byte) -> &mut T {
         match byte {
-            Byte::Input(i) => &mut self.inputs[i],
-            Byte::RoundKey(i) => &mut self.round_keys[i],
-            Byte::Output(i) => &mut self.outputs[i],
+            Byte::Input(i) => &mut self.inputs[i as usize],
+            Byte::RoundKey(i) => &mut self.round_keys[i as usize],
+            Byte::Output(i) => &mut self.outputs[i as usize],
         }
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use blindnotary_mpc::gate::MAX_BATCH;
 
-use super::{Circuit, Gate, LANES, Op, Shuffle, Word};
+use super::{Circuit, Gate, LANES, Op, Register, Rotations, Shuffle, Word};
 
 /// A word while a circuit is being built.
 #[derive(Clone, Copy)]
@@ -29,7 +29,7 @@ impl Value {
 /// A circuit under construction.
 #[derive(Default)]
 pub struct Builder {
-    ops: Vec<Op>,
+    ops: Vec<Op<usize>>,
     shuffles: Vec<Shuffle>,
     inputs: usize,
 }
@@ -37,7 +37,7 @@ pub struct Builder {
 impl Builder {
     pub(super) fn input(&mut self) -> Value {
         self.inputs += 1;
-        self.push(Op::Input(self.inputs - 1))
+        self.push(Op::Input(self.inputs as u32 - 1))
     }
 
     /// The next `len` bytes of input, as big-endian words.
@@ -90,9 +90,14 @@ impl Builder {
                     self.shuffles.push(shuffle);
                     self.shuffles.len() - 1
                 });
-                self.push(Op::Shuffle(a, index))
+                self.push(Op::Shuffle(a, index.try_into().expect("a circuit has few kinds of shuffle")))
             }
         }
+    }
+
+    pub(super) fn rotations(&mut self, a: Value, rotations: Rotations) -> Value {
+        let op = Op::Rotations(self.place(a), rotations);
+        self.push(op)
     }
 
     pub(super) fn rotate_right(&mut self, a: Value, by: usize) -> Value {
@@ -153,8 +158,8 @@ impl Builder {
         let (order, batches) = self.schedule();
         for &result in order.iter().rev() {
             let to = registers.of(result);
-            registers.free.push(to);
             ops.push((to, self.ops[result].map(|operand| registers.of(operand))));
+            registers.free.push(to);
         }
         ops.reverse();
         let gates = ops.iter().filter(|(_, op)| matches!(op, Op::Gate(_))).count();
@@ -164,7 +169,7 @@ impl Builder {
             ops,
             batches,
             shuffles: self.shuffles,
-            registers: registers.count,
+            registers: registers.count.into(),
             outputs,
             inputs: self.inputs,
             gates,
@@ -208,23 +213,23 @@ impl Builder {
         }
     }
 
-    fn push(&mut self, op: Op) -> Value {
+    fn push(&mut self, op: Op<usize>) -> Value {
         self.ops.push(op);
         Value::Result(self.ops.len() - 1)
     }
 }
 
 struct Registers {
-    assigned: Vec<Option<usize>>,
-    free: Vec<usize>,
-    count: usize,
+    assigned: Vec<Option<Register>>,
+    free: Vec<Register>,
+    count: Register,
 }
 
 impl Registers {
-    fn of(&mut self, result: usize) -> usize {
+    fn of(&mut self, result: usize) -> Register {
         *self.assigned[result].get_or_insert_with(|| {
             self.free.pop().unwrap_or_else(|| {
-                self.count += 1;
+                self.count = self.count.checked_add(1).expect("a circuit has few registers");
                 self.count - 1
             })
         })

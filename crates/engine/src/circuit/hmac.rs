@@ -144,13 +144,7 @@ impl Hash {
     /// The addends of each block of a public message.
     pub fn public_addends(self, message: &[u8]) -> Vec<Vec<u8>> {
         let blocks = [message, &self.padding(message.len())].concat();
-        let addends = |block: &[u8]| {
-            let addends = self.summed_addends(&mut Builder::default(), &Value::constants(block));
-            let words =
-                addends.iter().map(|addend| addend.constant().expect("arithmetic on constants folds"));
-            bytes(&words.collect::<Vec<_>>())
-        };
-        blocks.chunks(self.block_len()).map(addends).collect()
+        blocks.chunks(self.block_len()).map(|block| bytes(&self.plain_addends(block))).collect()
     }
 
     /// How many blocks a message of this length takes.

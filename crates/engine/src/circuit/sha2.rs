@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 
 use crypto_bigint::U256;
 
+use super::Rotations;
 use super::builder::{Builder, Value};
 
 /// A hash function.
@@ -107,6 +108,21 @@ impl Hash {
         words.into_iter().zip(constants).map(|(word, constant)| vec![word, constant]).collect()
     }
 
+    /// The sums of a public block's [addends](Self::addends), as 32-bit values.
+    pub(super) fn plain_addends(self, block: &[u8]) -> Vec<u32> {
+        let ([low, high, ..], width) = (self.amounts(), 32 * self.limbs());
+        let number = |bytes: &[u8]| bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+        let mut words: Vec<u64> = block.chunks(width / 8).map(number).collect();
+        for t in 16..self.round_count() {
+            let low = plain_sigma(words[t - 15], width, low, false);
+            let high = plain_sigma(words[t - 2], width, high, false);
+            let sum = [low, words[t - 7], high].into_iter().fold(words[t - 16], u64::wrapping_add);
+            words.push(sum & u64::MAX >> (64 - width));
+        }
+        let sums = words.iter().zip(*ROUND_CONSTANTS).map(|(word, k)| word.wrapping_add(k >> (64 - width)));
+        sums.flat_map(|sum| (0..self.limbs()).rev().map(move |limb| (sum >> (32 * limb)) as u32)).collect()
+    }
+
     /// The rounds, each adding its `addends`, and the final addition of the old state.
     pub(super) fn run_rounds(
         self,
@@ -138,11 +154,11 @@ impl Hash {
 /// The XOR of `x` moved right by three amounts. The first two rotate, and the last does if `rotates`.
 fn sigma(builder: &mut Builder, x: &[Value], amounts: [usize; 3], rotates: bool) -> Word {
     let width = 32 * x.len();
-    // A public message's whole schedule comes this way, in every session.
     if let Some(known) = number(x) {
-        let moved = |by: usize, rotates| known >> by | if rotates { known << (width - by) } else { 0 };
-        let [a, b, c] = amounts;
-        return constant(moved(a, true) ^ moved(b, true) ^ moved(c, rotates), x.len());
+        return constant(plain_sigma(known, width, amounts, rotates), x.len());
+    }
+    if let [x] = *x {
+        return vec![builder.rotations(x, Rotations::new(amounts, rotates))];
     }
     let mut result = vec![Value::Constant(0); x.len()];
     for (by, rotates) in amounts.into_iter().zip([true, true, rotates]) {
@@ -160,6 +176,12 @@ fn sigma(builder: &mut Builder, x: &[Value], amounts: [usize; 3], rotates: bool)
         }
     }
     result
+}
+
+/// [`sigma`] of a number of `width` bits. The result's higher bits mean nothing.
+fn plain_sigma(x: u64, width: usize, [a, b, c]: [usize; 3], rotates: bool) -> u64 {
+    let moved = |by: usize, rotates| x >> by | if rotates { x << (width - by) } else { 0 };
+    moved(a, true) ^ moved(b, true) ^ moved(c, rotates)
 }
 
 /// A word's value, if that is known.

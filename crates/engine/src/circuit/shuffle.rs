@@ -54,3 +54,24 @@ impl Shuffle {
         self.moves.iter().map(|&Move { from, to, len }| [from..from + len, to..to + len])
     }
 }
+
+/// The sum of a word moved right by three amounts, as in SHA-256.
+///
+/// Each term is a window on a row of three words: the word itself twice, and then zeros.
+#[derive(Clone, Copy)]
+pub struct Rotations([u8; 3]);
+
+impl Rotations {
+    /// The first two amounts rotate, and the last does if `rotates`.
+    pub(super) fn new([a, b, c]: [usize; 3], rotates: bool) -> Self {
+        Self([a, b, if rotates { c } else { LANES + c }].map(|start| start as u8))
+    }
+
+    /// The lane of that row at which each window starts.
+    #[inline(always)]
+    pub(super) fn starts(self) -> [usize; 3] {
+        let [a, b, c] = self.0;
+        // The remainders change nothing, but spare the bounds checks.
+        [usize::from(a) % (2 * LANES), usize::from(b) % (2 * LANES), usize::from(c) % (2 * LANES)]
+    }
+}

@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 
 use super::*;
-use crate::check::WIDTH;
 use crate::circuit::Hash;
 use crate::packing::unpack;
 
@@ -28,7 +27,8 @@ fn every_bit_of_an_offset_but_its_colour_is_random() {
 fn each_gates_weight_has_a_pad_of_its_own_under_another_key_than_the_tables() {
     let [(tables, first), (same_tables, second)] = [2, 3].map(|key| keyed([1, key]).garble(&seed(0)));
     assert!(tables == same_tables);
-    let packed = [first, second].map(|run| run.colours.pads.to_vec()).concat();
-    let pads: HashSet<u64> = packed.as_chunks::<WIDTH>().0.iter().flat_map(unpack).collect();
+    let inputs = keyed([1, 2]).circuit.input_bits() / 8;
+    let packed = [first, second].map(|run| run.colours.pads[inputs..].to_vec()).concat();
+    let pads: HashSet<u64> = packed.iter().flat_map(unpack).collect();
     assert_eq!(pads.len(), 2 * keyed([1, 2]).circuit.results());
 }

@@ -6,6 +6,7 @@ use blindnotary_mpc::ot::{Direction, REPLY_LEN, REVERSE_LEN};
 
 use super::*;
 use crate::circuit::{Builder, Gate, Hash, LANES};
+use crate::passes::run_bits;
 use crate::testing::{End, both, ends};
 use crate::wires::bit;
 use crate::{Channel, xor_bytes};
@@ -44,7 +45,7 @@ fn solve(columns: impl Iterator<Item = (usize, Vec<u8>)>, mut target: Vec<u8>, l
 pub fn results_for(inputs: &[u8], digest: &[u8]) -> Vec<u8> {
     let mut results = gate_results(Hash::Sha256.rounds(), inputs).to_vec();
     let output_plus = |results: &[u8], other: &[u8]| {
-        let (mut output, _) = run_bits(Hash::Sha256.rounds(), [inputs, results], true);
+        let mut output = run_bits(Hash::Sha256.rounds(), [inputs, results], true);
         xor_bytes(&mut output, other);
         output
     };
@@ -73,7 +74,7 @@ pub fn cancelling_flips(inputs: &[u8], results: &[u8], challenge: Gf128) -> Vec<
         |number, gate, result| {
             *result = words_of_results[number];
             let mut constraint = [0; 3];
-            gate.constraint(result, &mut constraint);
+            gate.constraint(result, constraint.each_mut());
             let violated = constraint[0] & constraint[1] ^ constraint[2];
             (0..LANES).for_each(|lane| error ^= chi[LANES * number + lane].mask(violated >> lane & 1 == 1));
             spare.extend(matches!(gate, Gate::Wrapping(..)).then_some(LANES * number + LANES - 1));
@@ -106,8 +107,8 @@ async fn cheat(
     xor_bytes(&mut masked, &flips);
     engine.party.channel.send(&masked);
     let mut prover = Prover::new(mask, challenge);
-    let (value, operands) = run_bits(circuit, [&inputs, &results.bits], true);
-    let macs = fold_macs(circuit, [&state.macs, &results.macs], &operands, &mut prover, |_| ());
+    let (value, macs) =
+        fold_macs(circuit, [&inputs, &results.bits], [&state.macs, &results.macs], &mut prover);
     engine.party.channel.send(&prover.proof());
     engine.open(link, role.other(), engine.alone(&value, macs)).await?;
     engine.party.channel.flush(link).await?;
@@ -141,7 +142,7 @@ fn a_notary_that_chooses_its_bits_after_the_challenge_cannot_announce_another_ha
 fn another_hash_is_refused(cheater: Role) {
     let public = Hash::Sha256.public_addends(&[3; 32]).remove(0);
     let inputs = [&STATE[..], &public].concat();
-    let (honest, _) =
+    let honest =
         run_bits(Hash::Sha256.rounds(), [&inputs, &gate_results(Hash::Sha256.rounds(), &inputs)], true);
     assert_eq!(verdict(cheater, &public, &honest).unwrap(), honest, "a true claim passes this way");
     let verdict = verdict(cheater, &public, &[0xee; DIGEST]);

@@ -40,6 +40,11 @@ pub struct Chain<'a> {
     pub len: usize,
 }
 
+impl Chain<'_> {
+    /// No gates.
+    pub const EMPTY: Self = Self { inputs: [&[Gf128::ZERO; MAX_LEN]; 2], carry: None, len: 0 };
+}
+
 /// One party's work on as many gates as a register has lanes, with `N` hashes for each.
 trait Side<const N: usize> {
     fn hash(&self) -> &Tccr;

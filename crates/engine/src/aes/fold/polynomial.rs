@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use blindnotary_crypto::{Gf128, Prg, gf8, widened};
 
+use crate::seed::FreshSeed;
 use crate::wires::{Secret, xor_bytes};
 
 /// The S-boxes of a group, which sit at the bytes below this. The other bytes are the further points.
@@ -57,8 +58,8 @@ pub(super) struct Point {
 
 impl Point {
     /// Stream 0 of the seed is QuickSilver's.
-    pub fn new(seed: Gf128) -> Self {
-        let mut prg = Prg::stream(seed, 1);
+    pub fn new(seed: FreshSeed) -> Self {
+        let mut prg = Prg::stream(seed.get(), 1);
         let [point, lambda] = [(); 2].map(|()| trace(prg.block()));
         // The product of all the non-zero bytes is 1.
         Self {

@@ -26,7 +26,7 @@ fn points_fill_the_subfield_and_their_weights_interpolate() {
     Prg::new(Gf128(2)).fill_bytes(&mut coefficients);
     let mut seen = [0; 2];
     for seed in 0..40 {
-        let Point { factors, products, lambda } = Point::new(Gf128(seed));
+        let Point { factors, products, lambda } = Point::new(FreshSeed::pretend(Gf128(seed)));
         let bytes: Vec<Gf128> = (0..=u8::MAX).map(gf8::embed).collect();
         let point = dot(&products, &bytes);
         for weights in [factors, products] {
@@ -106,16 +106,17 @@ fn a_groups_error_has_both_constraints_of_every_use() {
             shift_keys(&mut keys, bytes, delta);
             Wires { shares: bytes.clone(), macs: Vec::new(), keys }
         });
-        let point = Point::new(seed);
-        let mut folded = fold.with_offsets(wiring.clone().into(), &offsets, delta);
+        let fresh = FreshSeed::pretend(seed);
+        let point = Point::new(fresh);
+        let folded = fold.with_offsets(wiring.clone().into(), &offsets, delta);
         // The choices spell this party's shares at the seed's own point.
-        let message = folded.message(seed);
+        let message = folded.message(fresh);
         assert_eq!(message, *folded.choices(&point));
-        assert_ne!(message, folded.message(seed ^ Gf128::ONE));
+        assert_ne!(message, folded.message(FreshSeed::pretend(seed ^ Gf128::ONE)));
         let [a, b, c] = folded.tags(&point, &wires.each_ref());
         let [mut direct, mut tested] = [(); 2].map(|()| Verifier::new(&[Gf128::ZERO; 128], delta, seed));
         direct.fold([&a, &b, &c]);
-        folded.tested(&wires.each_ref(), seed, &message).fold_keys(&mut tested);
+        Box::new(folded).challenged(fresh, message).tested(&wires.each_ref()).fold_keys(&mut tested);
         assert_eq!(direct.finish().linear_term(Gf128::ZERO), tested.finish().linear_term(Gf128::ZERO));
 
         let pairs = pairs(&values, true);

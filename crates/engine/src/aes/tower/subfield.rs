@@ -8,10 +8,10 @@ use std::sync::LazyLock;
 use blindnotary_crypto::gf8::{inverse, mul};
 
 use crate::aes::monomials::Monomials;
+use crate::packing::{total, widen};
 
 /// The norm of 3, which generates the AES field.
 const GENERATOR: u8 = 0xe1;
-const ONES: u64 = u64::MAX / 255;
 
 /// Index these with public values only. For a secret one, there is [`for_secret`].
 pub(super) struct Tables {
@@ -69,19 +69,6 @@ pub(super) fn for_secret(table: &[u64; 256], index: u8) -> u64 {
     // A choice between an entry and zero is compiled to a jump, even by `select_unpredictable`.
     let masks = widen(index).to_le_bytes();
     (0..8).fold(0, |sum, bit| sum ^ table[1 << bit] & masks[bit] as i8 as u64)
-}
-
-/// Eight copies of each bit.
-#[inline(always)]
-pub(super) fn widen(bits: u8) -> u64 {
-    let apart = (u64::from(bits) * ONES) & 0x8040_2010_0804_0201;
-    ((apart + 0x7f * ONES) >> 7 & ONES) * 255
-}
-
-/// The sum of eight bytes.
-#[inline(always)]
-pub(super) fn total(bytes: u64) -> u8 {
-    [32, 16, 8].into_iter().fold(bytes, |sum, shift| sum ^ sum >> shift) as u8
 }
 
 /// A byte's image, in constant time.
