@@ -88,16 +88,8 @@ impl Tested for Gates {
     }
 
     fn weigh(&mut self, prover: &mut Prover, sealer: &mut Sealer) -> Vec<Packed> {
-        let mut weights = Secret::new(Vec::with_capacity(self.circuit.results()));
-        let mut fold = |macs: [&mut [Blocks]; 3]| {
-            let [on_a, on_b] = prover.weigh(macs.map(|macs| macs.as_flattened()));
-            let [on_a, on_b] = [on_a, on_b].map(bytemuck::cast_slice::<_, [u64; 2]>);
-            widened(
-                #[inline(always)]
-                || weights.extend(on_a.iter().zip(on_b).map(|(a, b)| [a[0], b[0]])),
-            );
-            prefetch_far(weights.spare_capacity_mut().get(..on_a.len()).unwrap_or_default());
-        };
+        let mut weights = Secret::new(Vec::with_capacity(self.circuit.results() / LANES));
+        let mut fold = |[a, b, c]: [&mut [Blocks]; 3]| prover.weigh_bundle([a, b, c], &mut weights);
         wipe(
             &mut Pass::new(self.circuit, &self.inputs.macs, Gf128::ZERO, Some(&mut fold)).finish(&self.tags),
         );
@@ -111,7 +103,7 @@ impl Tested for Gates {
             #[inline(always)]
             || {
                 self.circuit.pull_back(
-                    weights.as_chunks().0,
+                    &weights,
                     #[inline(always)]
                     |source, weights| match source {
                         Source::Input(index) => on_inputs[index] = *weights,

@@ -14,6 +14,7 @@ macro_rules! deviate {
 }
 
 mod aes;
+mod bundles;
 mod channel;
 #[cfg(test)]
 mod cheaters;

@@ -3,6 +3,7 @@
 
 use blindnotary_crypto::{Gf128, prefetch_after};
 
+use super::bundles::GATES;
 use super::quicksilver::{Prover, Verifier};
 use super::wires::{Secret, shift_keys};
 use crate::circuit::{Blocks, Circuit, LANES, OnLine, Run, Word, bytes, words};
@@ -10,10 +11,7 @@ use crate::circuit::{Blocks, Circuit, LANES, OnLine, Run, Word, bytes, words};
 /// A circuit's inputs and its gates' results.
 pub(super) type Planes<'a, T> = [&'a [T]; 2];
 
-/// The gates whose constraints are folded together.
-const TOGETHER: usize = 4;
-
-/// Takes the tags of each a, b and c in the constraints of the next few gates.
+/// Takes the tags of each a, b and c in the next [bundle](crate::bundles) of constraints.
 pub(super) type Fold<'a> = &'a mut dyn FnMut([&mut [Blocks]; 3]);
 
 /// A run on MACs or keys, which takes the gates' results in pieces.
@@ -23,13 +21,13 @@ pub(super) struct Pass<'a> {
     one: Gf128,
     fold: Option<Fold<'a>>,
     /// The constraints that have yet to be folded, and how many gates they are for.
-    columns: Secret<OnLine<[[Blocks; TOGETHER]; 3]>>,
+    columns: Secret<OnLine<[[Blocks; GATES]; 3]>>,
     waiting: usize,
 }
 
 impl<'a> Pass<'a> {
     pub fn new(circuit: &'a Circuit, inputs: &'a [Gf128], one: Gf128, fold: Option<Fold<'a>>) -> Self {
-        let columns = vec![OnLine([[Blocks::zero(); TOGETHER]; 3])].into();
+        let columns = vec![OnLine([[Blocks::zero(); GATES]; 3])].into();
         Self { run: Run::new(circuit, inputs.as_chunks().0), one, fold, columns, waiting: 0 }
     }
 
@@ -47,7 +45,7 @@ impl<'a> Pass<'a> {
                 let Some(fold) = fold else { return };
                 let [a, b, c] = columns;
                 gate.constraint(result, [&mut a[*waiting], &mut b[*waiting], &mut c[*waiting]]);
-                *waiting = (*waiting + 1) % TOGETHER;
+                *waiting = (*waiting + 1) % GATES;
                 if *waiting == 0 {
                     fold([a, b, c]);
                 }
@@ -103,18 +101,13 @@ pub(super) fn run_bits(circuit: &Circuit, bits: Planes<u8>, constants: bool) -> 
     replay_bits(circuit, bits, constants, &mut [])
 }
 
-/// Folds the constraints of keys.
-pub(super) fn verifying(verifier: &mut Verifier) -> impl FnMut([&mut [Blocks]; 3]) {
-    |[a, b, c]| verifier.fold([a.as_flattened(), b.as_flattened(), c.as_flattened()])
-}
-
 /// Folds a circuit's constraints, and returns the outputs' keys.
 pub(super) fn fold_keys(
     circuit: &Circuit,
     [inputs, results]: Planes<Gf128>,
     verifier: &mut Verifier,
 ) -> Vec<Gf128> {
-    Pass::new(circuit, inputs, verifier.delta(), Some(&mut verifying(verifier))).finish(results)
+    Pass::new(circuit, inputs, verifier.delta(), Some(&mut |keys| verifier.bundle(keys))).finish(results)
 }
 
 /// Folds a circuit's constraints for a prover that knows the `values`. Returns the outputs' values and their MACs.
@@ -129,7 +122,7 @@ pub(super) fn fold_macs(
     let mut rest = &operands[..];
     let mut fold = |macs: [&mut [Blocks]; 3]| {
         let values = rest.split_off(..macs[0].len()).expect("each gate has its operands");
-        prover.words(macs, values);
+        prover.bundle(macs, values);
     };
     (outputs, Pass::new(circuit, inputs, Gf128::ZERO, Some(&mut fold)).finish(results))
 }

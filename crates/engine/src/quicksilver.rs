@@ -2,12 +2,13 @@
 //!
 //! With keys K = M + value·Δ and a random χ for each constraint,
 //! Σ χ(Ka·Kb + Kc·Δ) = A0 + A1·Δ + E·Δ², where A0 = Σ χ·Ma·Mb, A1 = Σ χ(a·Mb + b·Ma + Mc), and
-//! E = Σ χ(a·b + c) is zero if every constraint holds.
+//! E = Σ χ(a·b + c) is zero if every constraint holds. Constraints on bits go in [bundles](crate::bundles).
 
 use blindnotary_crypto::{Gf128, Lanes, Prg, TripleSums, Vectorized, dot, lift, vectorized, wipe};
 use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
+use super::bundles::{self, Weigh};
 use super::wires::Held;
 use crate::circuit::{Blocks, LANES};
 
@@ -121,10 +122,17 @@ impl Prover {
         *self.sums.coefficients() = Prg::new(seed);
     }
 
-    /// Folds constraints on words of bits, whose a and b have these values. It uses up the MACs of each c.
-    pub fn words(&mut self, [a, b, c]: [&mut [Blocks]; 3], values: &[[u32; 2]]) {
+    /// Folds a bundle of constraints on bits, whose a and b have these values. It uses up the MACs.
+    pub fn bundle(&mut self, [a, b, c]: [&mut [Blocks]; 3], values: &[[u32; 2]]) {
         vectorized(LinearTerms([a, b], c, values));
-        self.sums.add([a.as_flattened(), b.as_flattened(), c.as_flattened()]);
+        bundles::add(&mut self.sums, [a, b, c]);
+    }
+
+    /// Like [`weigh`](Self::weigh), for a bundle. It appends the truncated weights of a and b in each lane.
+    pub fn weigh_bundle(&mut self, [a, b, c]: [&[Blocks]; 3], weights: &mut Vec<[[u64; 2]; LANES]>) {
+        let chi = self.sums.coefficients().block();
+        self.a0 ^= vectorized(Weigh { chi, macs: [a, b], weights });
+        self.a1 ^= chi * bundles::sum(c);
     }
 
     /// Folds constraints on field elements. Returns the weights of each a and each b in A1.
@@ -197,6 +205,11 @@ impl Verifier {
     /// Folds constraints, from the keys of each a, b and c.
     pub fn fold(&mut self, keys: [&[Gf128]; 3]) {
         self.sums.add(keys);
+    }
+
+    /// Folds a bundle of constraints on bits. It uses up the keys.
+    pub fn bundle(&mut self, keys: [&mut [Blocks]; 3]) {
+        bundles::add(&mut self.sums, keys);
     }
 
     pub fn finish(mut self) -> Expected {

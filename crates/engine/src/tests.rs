@@ -24,6 +24,12 @@ fn one_key_gives_other_pads_at_every_position_and_in_every_use() {
     assert_eq!(pads.len(), 2 * 2 * (600 + 8 + 256));
 }
 
+/// The coefficient of each of a circuit's constraints.
+pub(crate) fn coefficients(seed: Gf128, count: usize) -> Vec<Gf128> {
+    let of_bundles = Prg::new(seed).blocks(count.div_ceil(128));
+    (0..count).map(|i| of_bundles[i / 128] * bundles::power(i % 128)).collect()
+}
+
 /// Random results violate half the constraints, and with MACs of zero the verifier's sum is E·Δ².
 #[test]
 fn the_fold_of_a_circuit_has_every_lane_of_every_gate_under_a_coefficient_of_its_own() {
@@ -42,7 +48,7 @@ fn the_fold_of_a_circuit_has_every_lane_of_every_gate_under_a_coefficient_of_its
                 (bytes, keys)
             });
 
-        let mut chi = Prg::new(seed);
+        let chi = coefficients(seed, circuit.results());
         let mut error = Gf128::ZERO;
         let claimed = words(&results);
         circuit.run(
@@ -54,7 +60,8 @@ fn the_fold_of_a_circuit_has_every_lane_of_every_gate_under_a_coefficient_of_its
                 gate.constraint(result, abc.each_mut());
                 let violated = abc[0] & abc[1] ^ abc[2];
                 assert_eq!(violated == 0, *result == gate.value());
-                (0..LANES).for_each(|lane| error ^= chi.block().mask(violated >> lane & 1 == 1));
+                (0..LANES)
+                    .for_each(|lane| error ^= chi[LANES * number + lane].mask(violated >> lane & 1 == 1));
             },
         );
 

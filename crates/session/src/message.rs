@@ -10,7 +10,7 @@ use crate::extent::Lengths;
 use crate::plan::Plan;
 
 /// The version of the joint computation. Any change to its steps, or to the statement's version, changes this.
-pub const VERSION: u8 = 11;
+pub const VERSION: u8 = 12;
 
 /// What the borrower's hello proposes.
 #[derive(Clone)]

@@ -1,10 +1,11 @@
-//! The constraints of table S-boxes. With x an S-box's input and y the inverse that its output
-//! implies, they are x²·y = x and x·y² = y, which also hold for x = y = 0.
+//! The constraints of S-boxes. With x an S-box's input and y the inverse that its output implies, they are x²·y = x and
+//! x²·y⁴ = y², which also hold for x = y = 0. Their errors are in GF(2⁸), so for a λ outside it both hold exactly if
+//! x²·(y + λy⁴) = x + λy².
 
 use std::sync::Arc;
 
 use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
-use blindnotary_crypto::{Gf128, prefetch_far, vectorized};
+use blindnotary_crypto::{Gf128, prefetch_far, vectorized, widened, xor_into};
 use zeroize::Zeroizing;
 
 use super::lift::{Bases, CHUNK, Column, LiftTags, LiftValues, Sources, Tags};
@@ -28,8 +29,21 @@ pub(super) type Form = [Gf128; 8];
 /// Two forms of an S-box's x, and two of its y.
 pub(super) type Forms = [[Form; 2]; 2];
 
-/// x and x², then y and y².
-pub(super) const POWERS: Forms = [[BASIS, BASIS_SQUARED]; 2];
+/// The constraint is a·b = c. These are a and x, then b and λy².
+pub(super) const fn forms(lambda: Gf128) -> Forms {
+    let mut forms = [[BASIS_SQUARED, BASIS]; 2];
+    let mut bit = 0;
+    while bit < 8 {
+        let squared = BASIS_SQUARED[bit];
+        forms[1][0][bit] = Gf128(BASIS[bit].0 ^ lambda.mul_const(squared.mul_const(squared)).0);
+        forms[1][1][bit] = lambda.mul_const(squared);
+        bit += 1;
+    }
+    forms
+}
+
+/// With X as λ.
+pub(super) const PLAIN: Forms = forms(Gf128(2));
 
 /// The constants in the x and y of an S-box that is in no first round and no key schedule.
 const USUAL: [u8; 2] = [0, UNAFFINE_CONSTANT];
@@ -43,7 +57,7 @@ pub(super) fn apply_form(form: &Form, byte: u8) -> Gf128 {
 /// What takes the MACs or keys of S-boxes' bits to those of some forms.
 pub(super) struct Lifting {
     /// The forms of x on the input's bits, and those of y on the output's, with the [`USUAL`] constants.
-    bases: Bases,
+    pub bases: Bases,
     /// For x and for y, both forms' tags of each constant byte.
     constants: Secret<[Gf128; 2]>,
 }
@@ -77,7 +91,7 @@ impl Lifting {
 
 /// Some S-boxes as field elements.
 pub(super) struct Lifted {
-    /// In the order of [`Forms`].
+    /// In the order of [`Forms`], but with c in place of x.
     columns: Secret<OnLine<[[Column; 2]; 2]>>,
     len: usize,
 }
@@ -88,14 +102,10 @@ impl Lifted {
         Self { columns: vec![OnLine([[column; 2]; 2])].into(), len: 0 }
     }
 
-    pub fn columns(&self) -> [[&[Gf128]; 2]; 2] {
-        self.columns[0].0.each_ref().map(|side| side.each_ref().map(|column| &column[..self.len]))
-    }
-
-    /// From [`POWERS`], the a, b and c of each of the two constraints.
-    pub fn constraints(&self) -> [[&[Gf128]; 3]; 2] {
-        let [[x, xx], [y, yy]] = self.columns();
-        [[xx, y, x], [x, yy, y]]
+    /// The tags of each a, b and c.
+    pub fn constraints(&self) -> [&[Gf128]; 3] {
+        let [[a, c], [b, _]] = &self.columns[0].0;
+        [a, b, c].map(|column| &column[..self.len])
     }
 }
 
@@ -182,6 +192,11 @@ pub(super) fn lift_tags<'a>(
         let tags = lifting.constant(side, constant);
         (0..2).for_each(|form| columns[side][form][place] ^= tags[form]);
     }
+    let [[_, c], [_, of_y]] = columns;
+    widened(
+        #[inline(always)]
+        || xor_into(c, of_y),
+    );
     tags
 }
 
@@ -199,28 +214,27 @@ pub(super) fn tags(wires: [&Wires; 3], tags: fn(&Wires) -> &[Gf128]) -> Bytes<&[
 
 pub(super) fn fold_keys(wiring: &Wiring, uses: &[Use], wires: [&Wires; 3], verifier: &mut Verifier) {
     let keys = tags(wires, |wires| &wires.keys);
-    let lifting = Lifting::new(&POWERS, verifier.delta());
+    let lifting = Lifting::new(&PLAIN, verifier.delta());
     let mut lifted = Lifted::new();
     for uses in chunks(uses) {
         lift_tags(wiring, uses, &keys, &lifting, &mut lifted);
-        lifted.constraints().into_iter().for_each(|keys| verifier.fold(keys));
+        verifier.fold(lifted.constraints());
     }
 }
 
 /// For the borrower's proof, in which it knows the values.
 fn fold_macs(wiring: &Wiring, wires: [&Wires; 3], bytes: Bytes<&[u8]>, prover: &mut Prover) {
     let macs = tags(wires, |wires| &wires.macs);
-    let lifting = Lifting::new(&POWERS, Gf128::ZERO);
-    let [mut lifted_macs, mut lifted_values] = [(); 2].map(|()| Lifted::new());
+    let lifting = Lifting::new(&PLAIN, Gf128::ZERO);
+    let mut lifted = Lifted::new();
+    let mut factors = Zeroizing::new([[Gf128::ZERO; 4 * CHUNK]; 2]);
     for uses in chunks(&wiring.uses) {
-        lift_tags(wiring, uses, &macs, &lifting, &mut lifted_macs);
-        lifted_values.len = lifted_macs.len;
-        for (bytes, columns) in values(wiring, uses, &bytes).iter().zip(&mut lifted_values.columns[0].0) {
-            vectorized(LiftValues { bytes, columns });
+        lift_tags(wiring, uses, &macs, &lifting, &mut lifted);
+        for ((bytes, [form, _]), column) in values(wiring, uses, &bytes).iter().zip(&PLAIN).zip(&mut *factors)
+        {
+            vectorized(LiftValues { bytes, form, column });
         }
-        for (macs, [a, b, _]) in lifted_macs.constraints().into_iter().zip(lifted_values.constraints()) {
-            prover.elements(macs, [a, b]);
-        }
+        prover.elements(lifted.constraints(), factors.each_ref().map(|column| &column[..lifted.len]));
     }
 }
 

@@ -20,7 +20,7 @@ use blindnotary_mpc::{Error, Link};
 use zeroize::Zeroizing;
 
 use self::polynomial::{POINTS, Point, SUBFIELD, extend};
-use super::constraints::{Forms, Lifted, Lifting, apply_form, lift_tags, operands};
+use super::constraints::{Lifted, Lifting, apply_form, forms, lift_tags, operands};
 use super::lift::CHUNK;
 use super::wiring::{Bytes, Wiring};
 use crate::check::{Rest, Shortcut, Tested};
@@ -118,21 +118,10 @@ pub(super) struct Folded {
     delta: Zeroizing<Gf128>,
 }
 
-/// The constraints are a·b = c, with a = x², b = y + λy⁴ and c = x + λy². These are a and x, then b and λy².
-fn forms(point: &Point) -> Forms {
-    let powers = |bit: usize| {
-        let plain = gf8::BASIS[bit];
-        let squared = plain.square();
-        [squared, plain, plain ^ (point.lambda * squared.square()), point.lambda * squared]
-    };
-    let powers: [_; 8] = from_fn(powers);
-    from_fn(|side| from_fn(|form| powers.map(|powers| powers[2 * side + form])))
-}
-
 impl Folded {
     /// This party's shares of each group's masks of a and of b, at the point.
     fn shares(&self, point: &Point) -> [Secret<Gf128>; 2] {
-        let forms = forms(point);
+        let forms = forms(point.lambda);
         from_fn(|side| {
             let at_point = |group: &[[u8; 2]; POINTS]| {
                 dot(
@@ -160,7 +149,7 @@ impl Folded {
         let tags =
             from_fn(|i| if is_borrower { &variables[i].keys } else { &variables[i].macs }.as_chunks().0)
                 .into();
-        let forms = forms(point);
+        let forms = forms(point.lambda);
         let lifting = Lifting::new(&forms, one);
         let values: [[Gf128; 256]; 2] =
             from_fn(|side| from_fn(|byte| apply_form(&forms[side][0], byte as u8)));
@@ -195,10 +184,10 @@ impl Folded {
         let mut waiting = [(); 3].map(|()| Secret::new(Vec::with_capacity(POINTS + 4 * CHUNK)));
         for uses in self.wiring.uses.chunks(CHUNK) {
             lift_tags(&self.wiring, uses, &tags, &lifting, &mut lifted);
-            let [[a, x], [b, y]] = lifted.columns();
-            waiting[0].extend_from_slice(a);
-            waiting[1].extend_from_slice(b);
-            waiting[2].extend(x.iter().zip(y).map(|(&x, &y)| x ^ y));
+            waiting
+                .iter_mut()
+                .zip(lifted.constraints())
+                .for_each(|(waiting, tags)| waiting.extend_from_slice(tags));
             if waiting[0].len() >= POINTS {
                 add_group(waiting.each_ref().map(|tags| &tags[..POINTS]));
                 waiting.iter_mut().for_each(|tags| drop(tags.drain(..POINTS)));

@@ -2,12 +2,11 @@
 
 use std::cell::OnceCell;
 
-use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
 use blindnotary_crypto::{Gf128, Lanes, Planes, Vectorized, prefetch_after};
 use bytemuck::cast;
 use zeroize::Zeroizing;
 
-use super::linear::{Linear, rows, unaffine, unmix_column};
+use super::linear::{Linear, rows, unmix_column};
 use crate::Secret;
 use crate::circuit::OnLine;
 
@@ -38,11 +37,6 @@ impl<L: Lanes> Linear for Sliced<L> {
     #[inline(always)]
     fn xor(self, other: Self) -> Self {
         Self(each_bit!(|bit| self.0[bit] ^ other.0[bit]))
-    }
-
-    #[inline(always)]
-    fn rotate(self, left: usize) -> Self {
-        Self(each_bit!(|bit| self.0[(bit + 8 - left) % 8]))
     }
 
     #[inline(always)]
@@ -271,10 +265,11 @@ impl Sources<'_> {
     }
 }
 
-/// Sets the columns to the bytes as field elements, and to their squares.
+/// Sets the column to the bytes' images under a form.
 pub(super) struct LiftValues<'a> {
     pub bytes: &'a [u8; 4 * CHUNK],
-    pub columns: &'a mut [Column; 2],
+    pub form: &'a Tags,
+    pub column: &'a mut Column,
 }
 
 impl Vectorized for LiftValues<'_> {
@@ -283,14 +278,11 @@ impl Vectorized for LiftValues<'_> {
     #[inline(always)]
     fn run<L: Lanes>(self) {
         for at in (0..4 * CHUNK).step_by(L::WIDTH) {
-            let [mut plain, mut squared] = [L::splat(Gf128::ZERO); 2];
-            for bit in 0..8 {
-                let set = L::bit_masks(&self.bytes[at..], bit);
-                plain = plain ^ L::splat(BASIS[bit]) & set;
-                squared = squared ^ L::splat(BASIS_SQUARED[bit]) & set;
+            let mut image = L::splat(Gf128::ZERO);
+            for (bit, &element) in self.form.iter().enumerate() {
+                image = image ^ L::splat(element) & L::bit_masks(&self.bytes[at..], bit);
             }
-            plain.store(&mut self.columns[0][at..]);
-            squared.store(&mut self.columns[1][at..]);
+            image.store(&mut self.column[at..]);
         }
     }
 }
@@ -310,44 +302,18 @@ impl<L: Lanes> Linear for Weighed<L> {
     }
 
     #[inline(always)]
-    fn rotate(self, left: usize) -> Self {
-        Self(each_bit!(|bit| self.0[(bit + left) % 8]))
-    }
-
-    #[inline(always)]
     fn double(self) -> Self {
         let [w0, w1, w2, w3, w4, w5, w6, w7] = self.0;
         Self([w1, w2, w3, w4, w5, w6, w7, w0 ^ w1 ^ w3 ^ w4])
     }
 }
 
-/// Each bit's image times that of its square.
-const CUBES: [Gf128; 8] = each_bit!(|bit| BASIS[bit].mul_const(BASIS_SQUARED[bit]));
-
 impl<L: Lanes> Weighed<L> {
-    /// From the weights of the bytes at these places, and of their squares.
+    /// From the weights of the bytes' images under a basis, at these places.
     #[inline(always)]
-    fn new([on_bytes, on_squares]: &[Column; 2], places: [usize; 4]) -> Self {
-        let places = rows(
-            #[inline(always)]
-            |lane| places[lane] % (4 * CHUNK),
-        );
-        let plain = L::gather(rows(
-            #[inline(always)]
-            |lane| &on_bytes[places[lane]],
-        ));
-        let squared = L::gather(rows(
-            #[inline(always)]
-            |lane| &on_squares[places[lane]],
-        ));
-        // Winograd's method again, so all bits share one of their two products. Bit 0 is the element 1.
-        let shared = plain.times(squared);
-        Self(each_bit!(|bit| if bit == 0 {
-            plain ^ squared
-        } else {
-            let own = (plain ^ L::splat(BASIS_SQUARED[bit])).times(squared ^ L::splat(BASIS[bit]));
-            L::reduce(own ^ shared) ^ L::splat(CUBES[bit])
-        }))
+    fn new(on_images: &[Gf128], basis: &Tags, [a, b, c, d]: [usize; 4]) -> Self {
+        let weights = L::gather([&on_images[a], &on_images[b], &on_images[c], &on_images[d]]);
+        Self(each_bit!(|bit| L::reduce(weights.times(L::splat(basis[bit])))))
     }
 
     #[inline(always)]
@@ -362,11 +328,12 @@ impl<L: Lanes> Weighed<L> {
     }
 }
 
-/// The transpose of [`LiftTags`]. From the weights of x, x², y and y², it gives those of the bits of each S-box's
+/// The transpose of [`LiftTags`]. From the weights of both sides' first forms, it gives those of the bits of each S-box's
 /// input, and of the sums of bytes from which the outputs follow.
 pub(super) struct WeighBits<'a> {
     pub sources: &'a Sources<'a>,
-    pub on_powers: &'a [[Column; 2]; 2],
+    pub bases: &'a Bases,
+    pub on_factors: [&'a [Gf128]; 2],
     pub on_bits: &'a mut [[Weights; 4 * CHUNK]; 2],
 }
 
@@ -375,17 +342,16 @@ impl Vectorized for WeighBits<'_> {
 
     #[inline(always)]
     fn run<L: Lanes>(self) {
-        let Self { sources: Sources { inputs, singles, mixed }, on_powers: [on_x, on_y], on_bits } = self;
+        let Self { sources: Sources { inputs, singles, mixed }, bases, on_factors: [on_x, on_y], on_bits } =
+            self;
+        let [[of_x, _], [of_y, _]] = &bases.sides;
         for start in inputs.starts::<L>() {
-            let places = rows(
-                #[inline(always)]
-                |lane| start + lane,
-            );
-            Weighed::<L>::new(on_x, places).scatter(places, &mut on_bits[0]);
+            let (places, _) = inputs.four(start);
+            Weighed::<L>::new(on_x, of_x, places).scatter(places, &mut on_bits[0]);
         }
         for start in singles.starts::<L>() {
             let (places, _) = singles.four(start);
-            unaffine(Weighed::<L>::new(on_y, places)).scatter(places, &mut on_bits[1]);
+            Weighed::<L>::new(on_y, of_y, places).scatter(places, &mut on_bits[1]);
         }
         for start in mixed.starts::<L>() {
             let (places, _) = mixed.four(start);
@@ -398,7 +364,7 @@ impl Vectorized for WeighBits<'_> {
             };
             let mut column = [Weighed([L::splat(Gf128::ZERO); 8]); 4];
             for (row, weights) in column.iter_mut().enumerate() {
-                *weights = unaffine(Weighed::<L>::new(on_y, reversed(row)));
+                *weights = Weighed::<L>::new(on_y, of_y, reversed(row));
             }
             for (row, weights) in unmix_column(column).iter().enumerate() {
                 weights.scatter(reversed(row), &mut on_bits[1]);

@@ -5,7 +5,6 @@ use blindnotary_crypto::gf8;
 /// What the linear steps need of a byte.
 pub(super) trait Linear: Copy {
     fn xor(self, other: Self) -> Self;
-    fn rotate(self, left: usize) -> Self;
     /// Multiplies by x in the AES field.
     fn double(self) -> Self;
 }
@@ -15,11 +14,6 @@ impl Linear for u8 {
     #[inline(always)]
     fn xor(self, other: Self) -> Self {
         self ^ other
-    }
-
-    #[inline(always)]
-    fn rotate(self, left: usize) -> Self {
-        self.rotate_left(left as u32)
     }
 
     #[inline(always)]
@@ -66,6 +60,6 @@ pub(super) const UNAFFINE_CONSTANT: u8 = 5;
 
 /// The linear part of the inverse of the S-box's affine map.
 #[inline(always)]
-pub(super) fn unaffine<B: Linear>(byte: B) -> B {
-    byte.rotate(1).xor(byte.rotate(3)).xor(byte.rotate(6))
+pub(super) fn unaffine(byte: u8) -> u8 {
+    byte.rotate_left(1) ^ byte.rotate_left(3) ^ byte.rotate_left(6)
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use blindnotary_crypto::{Gf128, gf8, prefetch, vectorized, widened};
 
-use super::constraints::{Lifted, Lifting, POWERS, SharedBlocks, chunks, fold_keys, lift_tags, tags};
+use super::constraints::{Lifted, Lifting, PLAIN, SharedBlocks, chunks, fold_keys, lift_tags, tags};
 use super::lift::{CHUNK, WeighBits, Weights};
 use super::wiring::{Byte, Round, Sbox, Use, Wiring};
 use crate::check::{Rest, Tested};
@@ -90,21 +90,14 @@ impl Tested for Stage<'_> {
         let (wiring, first) = (self.wiring, self.round.sboxes.start);
         self.totals.start(wiring, self.round);
         let macs = tags(self.wires, |wires| &wires.macs);
-        let lifting = Lifting::new(&POWERS, Gf128::ZERO);
+        let lifting = Lifting::new(&PLAIN, Gf128::ZERO);
         let mut lifted = Lifted::new();
-        let mut on_powers = Secret::new(vec![OnLine([[[Gf128::ZERO; 4 * CHUNK]; 2]; 2])]);
-        let mut on_bits = Secret::new(vec![[NONE; 4 * CHUNK]; 2]);
-        let (on_powers, on_bits) =
-            (&mut on_powers[0].0, on_bits.first_chunk_mut().expect("both sides have room"));
+        let mut on_bits = Secret::new(vec![[[NONE; 4 * CHUNK]; 2]]);
+        let on_bits = &mut on_bits[0];
         for uses in chunks(self.uses()) {
             let sources = lift_tags(wiring, uses, &macs, &lifting, &mut lifted);
-            // The first constraint has x² and y, and the second x and y².
-            for (i, macs) in lifted.constraints().into_iter().enumerate() {
-                let [on_a, on_b] = prover.weigh(macs);
-                on_powers[0][1 - i][..on_a.len()].copy_from_slice(on_a);
-                on_powers[1][i][..on_b.len()].copy_from_slice(on_b);
-            }
-            vectorized(WeighBits { sources: &sources, on_powers, on_bits });
+            let on_factors = prover.weigh(lifted.constraints());
+            vectorized(WeighBits { sources: &sources, bases: &lifting.bases, on_factors, on_bits });
             prover.add_terms(widened(
                 #[inline(always)]
                 || self.totals.add(wiring, first, uses, on_bits),
@@ -112,11 +105,11 @@ impl Tested for Stage<'_> {
         }
 
         let Totals { inputs, next, round_keys } = &*self.totals;
+        let mut flat = Secret::new(vec![[0; 8]; SEALED]);
         let mut packed = Vec::with_capacity(viewed_len(&self.choices));
         for (wires, weights) in self.choices.iter().zip([inputs, round_keys, next]) {
             assert_eq!(wires.shares.len(), weights.len(), "every wire has a weight");
             for (keys, weights) in wires.keys.chunks(8 * SEALED).zip(weights.chunks(SEALED)) {
-                let flat = bytemuck::cast_slice_mut::<_, [u64; 8]>(&mut on_powers[..]);
                 flat.iter_mut().zip(weights).for_each(|(flat, weights)| *flat = weights.0);
                 sealer.seal(keys, flat.as_flattened(), &mut packed);
             }

@@ -3,14 +3,15 @@
 
 use blindnotary_crypto::{Gf128, Prg, gf8};
 
-use super::constraints::SharedBlocks;
-use super::lift::CHUNK;
+use super::constraints::{PLAIN, SharedBlocks, apply_form};
 use super::linear::mix_column;
 use super::wiring::{Bytes, ROUND_KEYS, Sbox, Use};
 use super::*;
 use crate::check::Constraints;
 use crate::quicksilver::Verifier;
 use crate::wires::shift_keys;
+
+const LAMBDA: Gf128 = Gf128(2);
 
 /// The x and y of each S-box that a use constrains.
 fn operands(wiring: &Wiring, used: &Use, bytes: &Bytes<&[u8]>) -> Vec<[Gf128; 2]> {
@@ -33,7 +34,7 @@ fn operands(wiring: &Wiring, used: &Use, bytes: &Bytes<&[u8]>) -> Vec<[Gf128; 2]
 
 /// Random bytes violate nearly every constraint, and with MACs of zero the verifier's sum is E·Δ².
 #[test]
-fn the_fold_has_both_constraints_of_every_use_under_coefficients_of_their_own() {
+fn the_fold_has_both_constraints_of_every_use_under_a_coefficient_of_its_own() {
     for blocks in (1..=9).chain([260]) {
         let mut prg = Prg::new(Gf128(blocks.into()));
         let delta = prg.block();
@@ -52,10 +53,8 @@ fn the_fold_has_both_constraints_of_every_use_under_coefficients_of_their_own() 
         let bytes = wires.each_ref().map(|wires| &wires.shares[..]).into();
         let mut chi = Prg::new(seed);
         let mut error = Gf128::ZERO;
-        for uses in wiring.uses.chunks(CHUNK) {
-            let pairs: Vec<_> = uses.iter().flat_map(|used| operands(&wiring, used, &bytes)).collect();
-            pairs.iter().for_each(|&[x, y]| error ^= chi.block() * ((x * x * y) ^ x));
-            pairs.iter().for_each(|&[x, y]| error ^= chi.block() * ((x * y * y) ^ y));
+        for [x, y] in wiring.uses.iter().flat_map(|used| operands(&wiring, used, &bytes)) {
+            error ^= chi.block() * ((x * x * y) ^ x ^ (LAMBDA * ((x * y * y) ^ y).square()));
         }
 
         let mut verifier = Verifier::new(&[Gf128::ZERO; 128], delta, seed);
@@ -74,5 +73,15 @@ fn the_counts_are_those_of_the_wiring() {
             let rounds = Wiring::new(size, &streams).rounds;
             assert!(Wiring::counts(size, &streams).eq(rounds.iter().map(|round| round.sboxes.len())));
         }
+    }
+}
+
+/// With a λ in GF(2⁸), the errors of the two constraints could cancel.
+#[test]
+fn only_the_inverse_meets_the_constraint() {
+    for (x, y) in (0..=u8::MAX).flat_map(|x| (0..=u8::MAX).map(move |y| (x, y))) {
+        let [[a, of_x], [b, of_y]] =
+            [0, 1].map(|side| PLAIN[side].map(|form| apply_form(&form, [x, y][side])));
+        assert_eq!(a * b == of_x ^ of_y, y == gf8::inverse(x));
     }
 }

@@ -64,7 +64,7 @@ pub fn results_for(inputs: &[u8], digest: &[u8]) -> Vec<u8> {
 /// Flips of results that cancel the violated constraints under this challenge. A sum's top carry
 /// feeds nothing, so flipping it violates only its own constraint.
 pub fn cancelling_flips(inputs: &[u8], results: &[u8], challenge: Gf128) -> Vec<u8> {
-    let chi = Prg::new(challenge).blocks(Hash::Sha256.rounds().results());
+    let chi = crate::tests::coefficients(challenge, Hash::Sha256.rounds().results());
     let words_of_results = words(results);
     let mut error = Gf128::ZERO;
     let mut spare = Vec::new();
