@@ -1,6 +1,7 @@
 //! AES between two engines, from their first OT to both checks, with one party lying.
 
 mod differences;
+mod powers;
 mod seeds;
 mod tower;
 

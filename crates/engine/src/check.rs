@@ -64,7 +64,8 @@ pub(super) trait Rest: Send + Sync {
     fn tested<'a>(&'a mut self, variables: &[&'a Wires]) -> Box<dyn Tested + 'a>;
 }
 
-/// Stands in for a group in the linear test, under coefficients that are too short for a hashed seed.
+/// Stands in for a group in the linear test, with fewer transfers. It takes only a fresh seed, so it may draw short
+/// coefficients from that.
 pub(super) trait Shortcut: Send + Sync {
     /// The length of the borrower's message.
     fn message_len(&self) -> usize;
@@ -90,7 +91,7 @@ pub(super) struct List {
 }
 
 enum Unchallenged {
-    Plain(Entry),
+    Gates(Box<Gates>),
     Shortened(Box<dyn Constraints>, Box<dyn Shortcut>),
 }
 
@@ -131,12 +132,8 @@ impl List {
         Demand::each(8 * MASK)
     }
 
-    pub fn push(&mut self, group: impl Constraints + 'static, rest: impl Rest + 'static) {
-        self.unchallenged.push(Unchallenged::Plain(Entry::Group(Box::new(group), Box::new(rest))));
-    }
-
     pub fn push_gates(&mut self, gates: Gates) {
-        self.unchallenged.push(Unchallenged::Plain(Entry::Gates(gates.into())));
+        self.unchallenged.push(Unchallenged::Gates(gates.into()));
     }
 
     pub fn push_shortened(&mut self, group: impl Constraints + 'static, shortcut: impl Shortcut + 'static) {
@@ -153,7 +150,7 @@ impl Engine {
         let mut entries = Vec::new();
         for entry in std::mem::take(&mut self.list.unchallenged) {
             entries.push(match entry {
-                Unchallenged::Plain(entry) => entry,
+                Unchallenged::Gates(gates) => Entry::Gates(gates),
                 Unchallenged::Shortened(group, shortcut) => {
                     let message = if self.party.role == Role::Borrower {
                         let message = shortcut.message(seed);

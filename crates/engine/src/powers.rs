@@ -3,6 +3,8 @@
 //! g is the product of a non-zero factor from each party, so every odd power is one product
 //! of the factors' powers, and all go in one flight. Even powers are squares, which are linear.
 
+mod chain;
+
 use std::iter::successors;
 use std::mem::take;
 
@@ -11,11 +13,10 @@ use blindnotary_mpc::{Error, Link};
 use subtle::ConstantTimeEq;
 use zeroize::{DefaultIsZeroes, Zeroizing};
 
-use super::check::{Constraints, Rest, Tested};
+use self::chain::{PowerChain, Summed};
 use super::party::to_element;
-use super::quicksilver::{Prover, Verifier, lift_slice, truncate};
-use super::weights::{Packed, Sealer};
-use super::wires::{Held, View, elements, shift_keys};
+use super::quicksilver::lift_slice;
+use super::wires::{Held, elements, shift_keys};
 use super::{Demand, Engine, Party, Secret, Wires};
 use crate::channel::{Incoming, Outgoing};
 use crate::role::Role;
@@ -60,7 +61,7 @@ impl Powers {
     /// What [`Engine::powers`] needs.
     pub fn demand(highest: usize) -> Demand {
         let count = highest.div_ceil(2);
-        Demand::products(count) + Demand::each(BITS * (count + 3)) + Demand::tested(BITS * (count + 3))
+        Demand::products(count) + Demand::each(BITS * (count + 3)) + Summed::demand()
     }
 
     /// The wires of g.
@@ -102,6 +103,8 @@ pub struct PendingPowers {
     /// The keys of the other party's.
     keys: Secret<Gf128>,
     last: Last,
+    /// The borrower's random bits for the linear test.
+    random: Wires,
 }
 
 /// The notary's commitment to its shares, and before that to its factor and the inverse, whose MACs or keys are here.
@@ -138,14 +141,20 @@ impl Engine {
             let [factor, keys] = [inverses.len(), shares.len()].map(|len| self.supply.theirs.draw(len));
             (own, keys, Last::Borrower(parcel, factor))
         };
-        Ok(PendingPowers { highest, borrower, own, keys, last })
+        let random = if self.party.role == Role::Notary {
+            Self::unknown(take(&mut self.supply.theirs.draw(BYTES)))
+        } else {
+            let mut held = self.draw_own(link, BYTES).await?;
+            self.alone(&held.bits, take(&mut held.macs))
+        };
+        Ok(PendingPowers { highest, borrower, own, keys, last, random })
     }
 }
 
 impl PendingPowers {
     /// Takes the notary's commitment, and adds the constraints to the list.
     pub async fn finish(self, engine: &mut Engine, link: &mut impl Link) -> Result<Powers, Error> {
-        let Self { highest, borrower, own, mut keys, last } = self;
+        let Self { highest, borrower, own, mut keys, last, random } = self;
         let (hash, notary) = match last {
             Last::Notary(parcel, hash, mut factor) => {
                 engine.party.channel.deliver(link, parcel).await?;
@@ -179,96 +188,9 @@ impl PendingPowers {
         }
         let base = shared.slice(BYTES..2 * BYTES);
         let one = engine.public(&Gf128::ONE.to_bytes());
-        engine.list.push(PowerChain(Wires::concat(&[&one, &notary, &borrower, &shared])), WholeChain);
+        let chain = PowerChain(Wires::concat(&[&one, &notary, &borrower, &shared]));
+        let summed = Summed::new(&chain, &engine.party, random);
+        engine.list.push_shortened(chain, summed);
         Ok(Powers { base, powers })
-    }
-}
-
-/// The elements 1, n, 1/n, p, 1/p, g², g, g³, g⁵, ..., where n and p are the factors of g.
-struct PowerChain(Wires);
-
-/// The linear test takes all of a [`PowerChain`].
-struct WholeChain;
-
-/// The wires of a [`PowerChain`].
-struct Chain<'a>(&'a Wires);
-
-impl Chain<'_> {
-    /// The positions of a, b and c in each constraint. The inverses show that neither factor is
-    /// zero, which would fix g and so give away the hash key.
-    fn constraints(&self) -> Vec<[usize; 3]> {
-        let chain = (7..self.0.len() / BYTES).map(|power| [power - 1, 5, power]);
-        [[1, 2, 0], [3, 4, 0], [1, 3, 6], [6, 6, 5]].into_iter().chain(chain).collect()
-    }
-
-    fn columns(&self, elements: impl Iterator<Item = Gf128>) -> [Secret<Gf128>; 3] {
-        let elements = Secret::new(elements.collect());
-        let constraints = self.constraints();
-        [0, 1, 2].map(|column| Secret::new(constraints.iter().map(|row| elements[row[column]]).collect()))
-    }
-
-    fn lifted(&self, tags: &[Gf128]) -> [Secret<Gf128>; 3] {
-        self.columns(tags.chunks(BITS).map(lift_slice))
-    }
-}
-
-impl Constraints for PowerChain {
-    fn variables(&self) -> Vec<&Wires> {
-        vec![&self.0]
-    }
-
-    fn sources(&self) -> View<'_> {
-        self.0.view()
-    }
-
-    fn solve(&self, sources: &[u8]) -> Vec<Secret<u8>> {
-        vec![sources.to_vec().into()]
-    }
-
-    fn fold_keys(&self, verifier: &mut Verifier) {
-        Chain(&self.0).fold_keys(verifier);
-    }
-
-    fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) {
-        let [a, b, c] = Chain(&self.0).lifted(&self.0.macs);
-        let values = Chain(&self.0).columns(elements(values[0]));
-        prover.elements([&a, &b, &c], [&values[0], &values[1]]);
-    }
-}
-
-impl Rest for WholeChain {
-    fn tested<'a>(&'a mut self, variables: &[&'a Wires]) -> Box<dyn Tested + 'a> {
-        Box::new(Chain(variables[0]))
-    }
-}
-
-impl Tested for Chain<'_> {
-    fn choices(&self) -> Vec<View<'_>> {
-        vec![self.0.view()]
-    }
-
-    fn fold_keys(&self, verifier: &mut Verifier) {
-        let [a, b, c] = self.lifted(&self.0.keys);
-        verifier.fold([&a, &b, &c]);
-    }
-
-    fn weigh(&mut self, prover: &mut Prover, sealer: &mut Sealer) -> Vec<Packed> {
-        let [a, b, c] = self.lifted(&self.0.macs);
-        let weights = prover.weigh([&a, &b, &c]);
-        let mut totals = Secret::new(vec![Gf128::ZERO; self.0.len() / BYTES]);
-        for (row, [a, b, _]) in self.constraints().into_iter().enumerate() {
-            totals[a] ^= weights[0][row];
-            totals[b] ^= weights[1][row];
-        }
-        let mut packed = Vec::with_capacity(self.0.len());
-        let mut by_bit = Zeroizing::new([0; BITS]);
-        for (&(mut weight), keys) in totals.iter().zip(self.0.keys.chunks(BITS)) {
-            by_bit.fill_with(|| {
-                let next = weight.mul_x();
-                truncate(std::mem::replace(&mut weight, next))
-            });
-            sealer.seal(keys, &*by_bit, &mut packed);
-        }
-        packed
     }
 }

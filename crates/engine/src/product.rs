@@ -1,31 +1,31 @@
 //! Shares of products in GF(2¹²⁸) of an element of each party's, with no check.
 //!
-//! This is Gilboa's method on random choices, after Karatsuba's all the way down: a product is a sum of
-//! 3⁷ products of one bit by one bit, each a sum of a factor's bits. A sum of the borrower's committed bits
-//! is a choice like any other, so the notary sends 2,187 bits in place of 128 blocks.
+//! This is Gilboa's method on random choices, after Karatsuba's down to bytes: a product is a sum of 3⁴ products of one
+//! byte by one byte, each a sum of a factor's bytes. A sum of the borrower's committed bits is a choice like any other,
+//! so the notary sends 648 bytes in place of 128 blocks.
 
 use std::ops::BitXor;
 use std::sync::LazyLock;
 
-use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized, widened};
+use blindnotary_crypto::{Gf128, dot, widened};
 use blindnotary_mpc::{Error, Link};
 use bytemuck::{cast_slice, cast_slice_mut};
-use zeroize::Zeroizing;
 
-use crate::packing::plane;
-use crate::wires::{Secret, elements, lowest_bits, xor_bytes};
+use crate::packing::widen;
+use crate::wires::{Secret, elements};
 use crate::{Demand, Engine, Role};
 
 const BITS: usize = 128;
-const TERMS: usize = 3_usize.pow(BITS.ilog2());
-/// The notary's bytes for each product.
-const OFFER_LEN: usize = TERMS.div_ceil(8);
+const LEVELS: u32 = (BITS / 8).ilog2();
+const TERMS: usize = 3_usize.pow(LEVELS);
+/// The notary's bytes for each product: one for each bit of each of the borrower's terms.
+const OFFER_LEN: usize = 8 * TERMS;
 
 /// Each term's weight in the product.
 static WEIGHTS: LazyLock<Vec<Gf128>> = LazyLock::new(|| {
     let mut weights = vec![Gf128::ONE];
-    for level in (0..BITS.ilog2()).rev() {
-        let shift = Gf128(1 << (1 << level));
+    for level in (0..LEVELS).rev() {
+        let shift = Gf128(1 << (8 << level));
         let thirds =
             |&weight: &Gf128| [Gf128::ONE ^ shift, shift ^ shift.square(), shift].map(|by| weight * by);
         weights = weights.iter().flat_map(thirds).collect();
@@ -33,50 +33,28 @@ static WEIGHTS: LazyLock<Vec<Gf128>> = LazyLock::new(|| {
     weights
 });
 
-/// Room for each term's sum of something that a factor has for each bit.
-struct Terms<T: Copy>([Secret<T>; 2]);
+/// Room for each term's sum of what a factor has for each byte: `N` items.
+struct Terms<T: Copy, const N: usize>([Secret<T>; 2]);
 
-impl<T: Copy + Default> Terms<T> {
+impl<T: Copy + Default + BitXor<Output = T>, const N: usize> Terms<T, N> {
     fn new() -> Self {
-        Self([(); 2].map(|()| vec![T::default(); TERMS].into()))
+        Self([(); 2].map(|()| vec![T::default(); TERMS * N].into()))
     }
-}
 
-impl Terms<Gf128> {
-    /// Each term's sum of one factor's MACs or keys.
-    fn of_tags(&mut self, tags: &[Gf128]) -> &[Gf128] {
-        // The compiler vectorises 64-bit words, but not 128-bit ones.
-        sums::<u64, 2>(cast_slice(tags), self.0.each_mut().map(|room| cast_slice_mut(room)));
-        &self.0[0]
+    /// The innermost level goes first, so that the levels with the most sums have the longest runs.
+    fn of(&mut self, bytes: &[T]) -> &[T] {
+        let [even, odd] = &mut self.0;
+        widened(
+            #[inline(always)]
+            || {
+                thirds(N, bytes, odd);
+                thirds(3 * N, &odd[..3 * 8 * N], even);
+                thirds(9 * N, &even[..9 * 4 * N], odd);
+                thirds(27 * N, &odd[..27 * 2 * N], even);
+            },
+        );
+        even
     }
-}
-
-impl Terms<[u8; 1]> {
-    /// Each term's sum of one factor's bits.
-    fn of_bits(&mut self, factor: Gf128) -> &[u8] {
-        let bytes = factor.to_bytes();
-        let bits: [[u8; 1]; BITS] = std::array::from_fn(|i| [bytes[i / 8] >> (i % 8) & 1]);
-        sums(&bits, self.0.each_mut().map(|room| &mut room[..]));
-        self.0[0].as_flattened()
-    }
-}
-
-/// Sets `even` to each term's sum of `bits`, and uses up `odd`. The innermost level goes first, so that the levels with
-/// the most sums have the longest runs.
-fn sums<T: Copy + BitXor<Output = T>, const N: usize>(bits: &[[T; N]], [even, odd]: [&mut [[T; N]]; 2]) {
-    let (even, odd) = (even.as_flattened_mut(), odd.as_flattened_mut());
-    thirds(N, bits.as_flattened(), even);
-    thirds(3 * N, &even[..3 * 64 * N], odd);
-    widened(
-        #[inline(always)]
-        || {
-            thirds(9 * N, &odd[..9 * 32 * N], even);
-            thirds(27 * N, &even[..27 * 16 * N], odd);
-            thirds(81 * N, &odd[..81 * 8 * N], even);
-            thirds(243 * N, &even[..243 * 4 * N], odd);
-            thirds(729 * N, &odd[..729 * 2 * N], even);
-        },
-    );
 }
 
 /// One level of Karatsuba's method: each whole gives its low `half`, its high one, and their sum.
@@ -91,42 +69,19 @@ fn thirds<T: Copy + BitXor<Output = T>>(half: usize, wholes: &[T], thirds: &mut 
     }
 }
 
-/// The lowest bits of up to eight things, as a byte.
-#[inline(always)]
-fn low_bits<T>(things: &[T], low_byte: impl Fn(&T) -> u8) -> u8 {
-    let bytes: [u8; 8] = match things.first_chunk::<8>() {
-        Some(things) => std::array::from_fn(|i| low_byte(&things[i])),
-        None => std::array::from_fn(|i| things.get(i).map_or(0, &low_byte)),
-    };
-    plane(bytes, 0)
+/// A byte for each of a term's transfers.
+type Bytes = u64;
+
+/// Adds the low byte of each pad to its term's [`Bytes`].
+fn add_pads(terms: &mut [Bytes], pads: &[Gf128]) {
+    let bytes: &mut [u8] = cast_slice_mut(terms);
+    bytes.iter_mut().zip(pads).for_each(|(byte, pad)| *byte ^= pad.0 as u8);
 }
 
-/// Adds the lowest bit of each pad to a string of bits.
-fn add_pads(bits: &mut [u8], pads: &[Gf128]) {
-    let (words, rest) = pads.as_chunks();
-    let (whole, last) = bits.split_at_mut(4 * words.len());
-    for (bytes, pads) in whole.as_chunks_mut().0.iter_mut().zip(words) {
-        *bytes = (u32::from_le_bytes(*bytes) ^ lowest_bits(pads)).to_le_bytes();
-    }
-    last.iter_mut().zip(rest.chunks(8)).for_each(|(byte, pads)| *byte ^= low_bits(pads, |pad| pad.0 as u8));
-}
-
-/// The sum of the weights of the terms whose bit is set.
-struct Weigh<'a>(&'a [u8; OFFER_LEN]);
-
-impl Vectorized for Weigh<'_> {
-    type Output = Gf128;
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) -> Gf128 {
-        let mut sum = L::splat(Gf128::ZERO);
-        for (weights, byte) in WEIGHTS.chunks(8).zip(self.0) {
-            for at in (0..weights.len()).step_by(L::WIDTH) {
-                sum = sum ^ L::load_some(&weights[at..]) & L::spread(byte >> at);
-            }
-        }
-        sum.total()
-    }
+/// A share of the product, from shares of what each transfer multiplies.
+fn share_of(terms: &[Bytes]) -> Gf128 {
+    let of_term = |bytes: &Bytes| (0..8).fold(0, |sum, bit| sum ^ (bytes >> (8 * bit) & 255) << bit);
+    dot(&WEIGHTS, &Secret::new(terms.iter().map(|bytes| Gf128(of_term(bytes).into())).collect()))
 }
 
 impl Demand {
@@ -145,25 +100,29 @@ impl Engine {
         let len = BITS / 8 * factors.len();
         let mut transfer = self.party.transfer("products");
         let mut shares = Secret::new(vec![Gf128::ZERO; factors.len()]);
-        let mut tags = Terms::new();
-        let mut bits = Terms::new();
-        let mut terms_of = |factor| {
-            let mut terms = bits.of_bits(factor).chunks(8).map(|bits| low_bits(bits, |&bit| bit));
-            Zeroizing::new([(); OFFER_LEN].map(|()| terms.next().expect("each byte has a term")))
-        };
+        // The compiler vectorises 64-bit words, but not 128-bit ones.
+        let mut tags = Terms::<u64, 16>::new();
+        let mut bytes = Terms::<u8, 1>::new();
+        let [mut own, mut offer] = [(); 2].map(|()| Secret::new(vec![0; TERMS]));
         if self.party.role == Role::Notary {
             let keys = self.supply.theirs.draw(len);
             for ((share, keys), &factor) in shares.iter_mut().zip(keys.chunks(BITS)).zip(factors) {
-                let mut offer = terms_of(factor);
-                let mut own = Zeroizing::new([0; OFFER_LEN]);
-                transfer.offer_runs(tags.of_tags(keys), *self.party.delta, |first, [zeros, ones]| {
-                    add_pads(&mut own[first / 8..], zeros);
-                    add_pads(&mut offer[first / 8..], ones);
-                });
-                xor_bytes(&mut *offer, &*own);
-                *share = vectorized(Weigh(&own));
-                deviate!(Role::Notary, Terms, &mut *offer);
-                self.party.channel.send(&*offer);
+                for (offer, &term) in offer.iter_mut().zip(bytes.of(&factor.to_bytes())) {
+                    *offer = Bytes::from_le_bytes([term; 8]);
+                }
+                own.fill(0);
+                transfer.offer_runs(
+                    cast_slice(tags.of(cast_slice(keys))),
+                    *self.party.delta,
+                    |first, [zeros, ones]| {
+                        add_pads(&mut own[first / 8..], zeros);
+                        add_pads(&mut offer[first / 8..], ones);
+                    },
+                );
+                offer.iter_mut().zip(own.iter()).for_each(|(offer, own)| *offer ^= own);
+                *share = share_of(&own);
+                deviate!(Role::Notary, Terms, cast_slice_mut(&mut offer));
+                self.party.channel.send(cast_slice(&offer));
             }
             self.answer(link).await?;
             let differences = self.party.channel.recv(link, len).await?;
@@ -178,11 +137,15 @@ impl Engine {
             for ((share, macs), choice) in
                 shares.iter_mut().zip(held.macs.chunks(BITS)).zip(elements(&held.bits))
             {
-                let offer = self.party.channel.recv(link, OFFER_LEN).await?;
-                let mut own = terms_of(choice);
-                own.iter_mut().zip(offer).for_each(|(chosen, offered)| *chosen &= offered);
-                transfer.choose_runs(tags.of_tags(macs), |first, pads| add_pads(&mut own[first / 8..], pads));
-                *share = vectorized(Weigh(&own));
+                cast_slice_mut(&mut offer).copy_from_slice(&self.party.channel.recv(link, OFFER_LEN).await?);
+                for ((own, offered), &term) in
+                    own.iter_mut().zip(offer.iter()).zip(bytes.of(&choice.to_bytes()))
+                {
+                    *own = offered & widen(term);
+                }
+                let macs = cast_slice(tags.of(cast_slice(macs)));
+                transfer.choose_runs(macs, |first, pads| add_pads(&mut own[first / 8..], pads));
+                *share = share_of(&own);
             }
         }
         Ok(shares)
@@ -212,7 +175,7 @@ mod tests {
         let sent = ends[1].messages();
         for offer in sent.rchunks(OFFER_LEN).take(3) {
             let ones: u32 = offer.iter().map(|byte| byte.count_ones()).sum();
-            assert!(ones.abs_diff(TERMS as u32 / 2) < 200, "{ones}");
+            assert!(ones.abs_diff(4 * OFFER_LEN as u32) < 300, "{ones}");
         }
     }
 }

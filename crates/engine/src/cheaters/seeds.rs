@@ -6,7 +6,7 @@ use super::{Case, FOLDED, LINEAR_TEST, MIXED, PLAIN, TOWER};
 use crate::Role::{self, Borrower, Notary};
 use crate::testing::cheat::{Change, Deviation, Kind, SCRIPT, Script};
 use crate::testing::{Tamper, both, ends};
-use crate::{Cipher, Demand, Error, Powers, Wires};
+use crate::{Cipher, Demand};
 
 /// How a frame of messages starts.
 const MESSAGES: [u8; 2] = [0, 0];
@@ -171,20 +171,7 @@ fn groups_that_share_a_seed_have_coefficients_of_their_own() {
         let deviations =
             [0, 1].map(|turn| Deviation { role: liar, kind: Kind::Factor, turn, change: Change::Zero });
         let overlooked = vec![(liar, None), (Notary, Some(LINEAR_TEST))];
-        SCRIPT.set(Script { deviations: deviations.into(), overlooked, ..Script::default() });
-        let demand = Powers::demand(4) + Powers::demand(4);
-        let [borrower, notary] = both(&mut ends(&|_, _, _| ()), demand, async |mut engine, link| {
-            for _ in 0..2 {
-                engine.powers(link, 4).await?.finish(&mut engine, link).await?;
-            }
-            engine.challenge(link).await?;
-            let (_, frozen) = engine.check_notary(link, [(); 2].map(|()| Wires::default()), &mut []).await?;
-            match frozen.party.role() {
-                Notary => frozen.seal(0).open(link).await?.check_borrower(link).await.map(drop),
-                Borrower => frozen.receive(link).await?.1.prove(link).await,
-            }
-        });
-        let verdict = if liar == Notary { borrower } else { notary };
-        assert!(matches!(verdict, Some(Err(Error::CheckFailed(what))) if what == check), "{verdict:?}");
+        let script = Script { deviations: deviations.into(), overlooked, ..Script::default() };
+        assert_eq!(super::powers::run(2, script).0[liar.other() as usize], Some(check));
     }
 }

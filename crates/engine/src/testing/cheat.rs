@@ -47,6 +47,8 @@ pub enum Kind {
     HashedSeed,
     /// The notary's offer for one product of factors of g.
     Terms,
+    /// The borrower's masked share of the sum of the powers, in the linear test.
+    Summed,
     /// A party's factor of g.
     Factor,
 }
