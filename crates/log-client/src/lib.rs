@@ -40,6 +40,7 @@ pub use protocol::{
     demand::{Demand, Division, MAX_TENANTS, TenantTag},
     load::{Load, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled},
     lost::LostInterval,
+    mark::{Mark, Marks},
     needs::Needs,
     status::{Holder, Seat, Signed, State, Status},
 };

@@ -11,8 +11,8 @@
 //! | `session` | commit, release, check and sign, under deadlines |
 //! | `compute` | the threads that do a session's arithmetic |
 //!
-//! Beside them, `keys` rotates the signing key, `report` tells the log how the node is doing, and
-//! `control` takes an operator's commands. [`Notary`] puts them together.
+//! Beside them, `keys` rotates the signing key, `report` tells the log how the node is doing, `life` notices a copy of
+//! its memory, and `control` takes an operator's commands. [`Notary`] puts them together.
 
 pub mod admission;
 mod clock;
@@ -21,6 +21,7 @@ mod config;
 mod control;
 mod door;
 mod keys;
+mod life;
 mod lookups;
 mod losses;
 mod metrics;

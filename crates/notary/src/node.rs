@@ -20,6 +20,7 @@ use crate::config::NotaryConfig;
 use crate::control::Controls;
 use crate::door::Door;
 use crate::keys::Keys;
+use crate::life::Life;
 use crate::lookups::Lookups;
 use crate::metrics::Metrics;
 use crate::others::Others;
@@ -121,6 +122,7 @@ impl Notary {
                 pending: TaskTracker::new(),
             },
             services: Arc::new(Services {
+                life: Life::new(log.clone()),
                 log,
                 losses: Default::default(),
                 keys,
@@ -154,6 +156,7 @@ impl Notary {
         let mut tasks = JoinSet::new();
         tasks.spawn(reporter.keep());
         tasks.spawn(door.services.losses.clone().keep(door.services.log.clone()));
+        tasks.spawn(door.services.life.clone().keep());
         tasks.spawn(door.services.room.clone().keep());
         tasks.spawn(door.services.room.clone().share_demand(door.services.log.clone()));
         tasks.spawn(door.readiness.clock.clone().keep(door.certificate.name().into()));

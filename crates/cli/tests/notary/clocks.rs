@@ -20,7 +20,7 @@ use crate::borrower::{Borrower, dial};
 use crate::rig::{NOTARY, PATIENCE, Stage, blindnotary, until, whole_body};
 
 const HOUR_MS: i64 = 3_600_000;
-const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
+pub const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
 
 fn clock(skew_ms: &Arc<AtomicI64>) -> WallClock {
     let (system, skew_ms) = (WallClock::default(), skew_ms.clone());
@@ -112,7 +112,7 @@ async fn a_post_is_not_sent_through_a_session_that_was_prepared_before_log_time_
     assert!(is_true(proved.capture.attestation.session.time_ms()) && proved.stats.sessions_lost == 0);
 }
 
-fn notarys_log(stage: &Stage) -> LogClient {
+pub fn notarys_log(stage: &Stage) -> LogClient {
     let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
     LogClient::connect(&stage.config.replicas, &notary)
 }

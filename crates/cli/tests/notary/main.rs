@@ -4,6 +4,7 @@ mod admission;
 mod blindness;
 mod borrower;
 mod clocks;
+mod clones;
 mod keys;
 mod operation;
 mod relay;

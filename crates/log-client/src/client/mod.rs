@@ -38,6 +38,7 @@ use crate::{
         demand::{Demand, TENANTS_PER_REQUEST, TenantTag},
         level,
         load::{Load, NotaryLoad, Pool, Sampled, Sender},
+        mark::Mark,
         message::{Obstacle, Reply, Request},
         status::{State, Status},
     },
@@ -338,6 +339,16 @@ impl LogClient {
         Ok(try_join_all(asked).await?.pop().unwrap_or_default())
     }
 
+    /// Shows the leader a mark of the calling notary's, and returns the latest of its life. There is none while some replica
+    /// may be of a release that keeps no marks.
+    pub async fn mark(&self, mark: Mark, deadline: Instant) -> Result<Option<Mark>, LogError> {
+        if !self.all_speak(level::MARKING) {
+            return Ok(None);
+        }
+        let latest = |reply| if let Reply::Mark(latest) = reply { Some(latest) } else { None };
+        self.ask(Request::Mark(mark), deadline, latest).await.map(Some)
+    }
+
     /// Whether every replica is known to speak this level of the protocol.
     fn all_speak(&self, level: u8) -> bool {
         self.0.tracker.contact.lock().as_ref().is_some_and(|contact| contact.status.level >= level)
@@ -516,7 +527,11 @@ impl LogClient {
         let reply = route.call(request, PATIENCE).await?;
         let is_routine = matches!(
             request,
-            Request::Report(..) | Request::ReportInPool(..) | Request::Demand(_) | Request::Poll(_)
+            Request::Report(..)
+                | Request::ReportInPool(..)
+                | Request::Demand(_)
+                | Request::Mark(_)
+                | Request::Poll(_)
         );
         // Seats that are silent mustn't cost the caller its answer.
         let patience = || route::PATIENCE.min(deadline.saturating_duration_since(Instant::now()) / 2);

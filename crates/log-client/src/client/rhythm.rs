@@ -45,7 +45,7 @@ impl Rhythm {
                 last.report = Some(Instant::now());
                 last.is_idle().then(|| self.reported.notify_waiters());
             }
-            Request::ActiveKeys | Request::KeysRegistered => {}
+            Request::ActiveKeys | Request::KeysRegistered | Request::Mark(_) => {}
             _ => last.work = Some(Instant::now()),
         }
     }

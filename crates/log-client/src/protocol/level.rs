@@ -9,5 +9,7 @@ pub const OLDEST: u8 = 7;
 pub const DATED: u8 = 8;
 /// From this level on, the leader divides the fleet's capacity among tenants.
 pub const DIVIDING: u8 = 8;
+/// From this level on, the leader keeps each notary's latest mark.
+pub const MARKING: u8 = 9;
 /// This release's level.
-pub const CURRENT: u8 = 8;
+pub const CURRENT: u8 = 9;

@@ -12,6 +12,7 @@ use super::{
     demand::{Demand, TenantTag},
     load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
     lost::{LostReply, LostRequest},
+    mark::Mark,
     needs::Needs,
     poll::Poll,
     status::{self, Holder, Signed, Status},
@@ -159,6 +160,8 @@ pub enum Request<P: Peering = Outside> {
     },
     /// Who has come to a crowded notary. It is answered with the tenants that are over their share.
     Demand(Vec<(TenantTag, Demand)>),
+    /// How far a notary's memory has got. It is answered with the latest mark of the same life.
+    Mark(Mark),
 }
 
 impl<P: Peering> Request<P> {
@@ -209,6 +212,7 @@ pub enum Reply<P: Peering = Outside> {
     /// `None` if the replica has no such tree, or that has no such entry.
     Path(Option<Vec<Digest>>),
     Heavy(Arc<[TenantTag]>),
+    Mark(Mark),
 }
 
 /// Why a replica can't serve a request at the moment.

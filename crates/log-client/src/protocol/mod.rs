@@ -5,6 +5,7 @@ pub mod demand;
 pub mod level;
 pub mod load;
 pub mod lost;
+pub mod mark;
 pub mod message;
 pub mod needs;
 pub mod poll;

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use blindnotary_log_client::{
-    Demand, Division, Refusal, TenantTag,
+    Demand, Division, Mark, Marks, Refusal, TenantTag,
     protocol::load::{
         Load, MAX_ADDRESS_LEN, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled, Sender,
     },
@@ -116,6 +116,8 @@ pub(super) struct Board {
     listed_at: Option<Instant>,
     /// The tenants' demand, and when its clock began.
     division: Option<(Division, Instant)>,
+    /// The notaries' marks, and when their clock began.
+    marks: Option<(Marks, Instant)>,
     /// Whether a node has come, or has changed its pool or its mind, since then.
     has_changed: bool,
 }
@@ -145,6 +147,12 @@ impl Board {
     pub fn divide(&mut self, report: &[(TenantTag, Demand)]) -> Arc<[TenantTag]> {
         let (division, began) = self.division.get_or_insert_with(|| (Division::default(), Instant::now()));
         division.note(began.elapsed(), report)
+    }
+
+    /// Notes a notary's mark, and returns the latest of its life.
+    pub fn mark(&mut self, node: NodeId, mark: Mark) -> Mark {
+        let (marks, began) = self.marks.get_or_insert_with(|| (Marks::default(), Instant::now()));
+        marks.note(began.elapsed(), node, mark)
     }
 
     fn note(&mut self, node: &Certificate, latest: Report) -> Result<(), Refusal> {

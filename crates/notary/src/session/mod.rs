@@ -15,6 +15,7 @@ use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, Place, SessionId};
 use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Tag, Traffic};
+use futures::{FutureExt, TryFutureExt};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -24,6 +25,7 @@ use self::pace::Pace;
 use crate::admission::Progress;
 use crate::compute::{Compute, Lost, Stopwatch};
 use crate::keys::Keys;
+use crate::life::{Life, Lifeline};
 use crate::losses::Losses;
 use crate::metrics::{DISCONNECTED, Metrics};
 use crate::room::{Booking, Room};
@@ -55,6 +57,7 @@ impl From<Abort> for End {
 pub(crate) struct Services {
     pub log: LogClient,
     pub losses: Losses,
+    pub life: Life,
     pub keys: Arc<Keys>,
     pub compute: Arc<Compute>,
     pub room: Room,
@@ -78,6 +81,7 @@ pub(crate) struct Session {
     usage: TenantCounters,
 
     dating: Dating,
+    lifeline: Lifeline,
     phase: Phase,
     deadline: Instant,
     ticks: Interval,
@@ -96,6 +100,7 @@ impl Session {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             dating: Dating::new(admitted.id, services.log.clone(), &services.losses),
+            lifeline: services.life.line(),
             usage: services.metrics.tenants.of(&admitted.tenant),
             services,
             line: Line(link.clone()),
@@ -179,6 +184,9 @@ impl Session {
         // A crash before the receipt leaves at most a commitment whose share is gone for good.
         self.enter(Phase::Commit);
         let (link, commit) = (self.link.clone(), self.dating.clone().commit(&mut committed));
+        // The borrower may have had the keys from another copy of this session.
+        let is_alone = self.lifeline.clone().confirm();
+        let commit = futures::future::try_join(commit, is_alone.map(Ok)).map_ok(|(logged, ())| logged);
         let departure = async {
             sleep(LATE_APPEND).await;
             link.watch().await
@@ -262,6 +270,7 @@ impl Session {
             tokio::select! {
                 biased;
                 () = self.admitted.booking.evicted() => return Err(Abort::Evicted),
+                () = self.lifeline.cut() => return Err(Abort::Internal),
                 error = self.dating.failure() => return Err(self.log_failed(&error)),
                 done = &mut work => {
                     self.services.metrics.phase(self.phase, start.elapsed());

@@ -214,6 +214,7 @@ impl Desk {
             | Request::ActiveKeys
             | Request::KeysRegistered
             | Request::Demand(_)
+            | Request::Mark(_)
             | Request::Report(..)
             | Request::ReportInPool(..) => self.answer_node(caller, request).await,
             Request::Needs

@@ -34,6 +34,11 @@ impl Desk {
                 Ok(Box::pin(rollback::answer(core, &self.issuer, &self.folder, *signed, age_ms)).await?)
             }
             _ if core.caught_up.get().is_none() => Err(Obstacle::Recovering.into()),
+            // It comes with a commitment, which a leader takes while it is still taking over.
+            Request::Mark(mark) if core.is_taking_over() || core.state() == State::Leader => {
+                let node = self.in_role(caller, &[Role::Notary])?.node_id();
+                Ok(Reply::Mark(self.board.lock().mark(node, mark)))
+            }
             _ if core.state() != State::Leader => Err(Obstacle::NotLeader.into()),
             Request::KeyDigests => Ok(Reply::Noted),
             Request::ActiveKeys => {
