@@ -10,6 +10,9 @@
 
 **Test.** `a_post_is_not_sent_through_a_session_that_was_prepared_before_log_time_was_reset`, and `…_before_the_word`.
 
-**What is left.** A notary takes up to a heartbeat to notice the loss. A login that ends within that time still costs a session, though its POST isn't sent. Both tests met that race on a fast build, and now wait until the notary has noticed.
+**Two races were left, and cost a guessable login.** Tests of the project's met both on a fast build.
 
-A model that reviewed that change found the tests less strict: they wait for the session's end, and so no longer show that the warning heartbeat alone holds the gate. That, and an expected failure for the race, are still to be written.
+- When the log came back, heartbeats said so before the notary had asked it about losses. With the leader 600 ms away, that spent the POST too. They now say that it is away until the answer has come. `a_login_that_ends_just_as_the_log_goes_on_is_not_spent_on_its_prepared_session` shows that, and that the heartbeats alone hold the gate.
+- Just after a reset, a notary dated new sessions ahead until its next poll. The leader's confirmation of an id checked only that it wasn't behind, and now checks both ways. The test is `a_reset_of_log_time_costs_a_new_session_no_login_and_a_prepared_one_is_warned_before_it_ends`.
+
+**What is left.** A reset doesn't interrupt the log, and an eviction gives no notice. A login that ends before the borrower has heard of either can still cost its prepared session. After a reset, a notary that is far from the leader can lose the POST with it. Closing that takes a round trip before each key exchange, or holding an evicted session's room for a second.

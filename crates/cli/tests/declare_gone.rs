@@ -2,8 +2,9 @@
 
 mod rig;
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use blindnotary_client::Secrets;
 use rig::{Ran, Stage, until};
 
 const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
@@ -117,4 +118,27 @@ async fn a_post_is_not_sent_through_a_session_that_was_prepared_before_the_word(
     let request = stage.request().body("a=1");
     let proved = client.prove_prepared(prepared, &request, &rig::whole_body()).await.unwrap();
     assert_eq!((proved.stats.setbacks[0].kind(), proved.stats.sessions_lost), ("log_unavailable", 0));
+}
+
+/// The notary is far from the log, so several heartbeats pass before it hears of the loss. Only they hold the gate.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_login_that_ends_just_as_the_log_goes_on_is_not_spent_on_its_prepared_session() {
+    let mut stage = Stage::new(1, &[]);
+    let network = stage.insert_network();
+    stage.proved().await;
+    let client = stage.client();
+    let prepared = client.prepare(1024).await.unwrap();
+    lose_a_host(&mut stage, |_| ()).await;
+    until("the notary to close", async || stage.get(rig::NOTARY, "/readyz").contains(" 503 ")).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    network.move_away(rig::NOTARY, Duration::from_millis(600)).unwrap();
+    let (request, shown) = (stage.request().body("a=1").secrets(Secrets::Guessable), rig::whole_body());
+    let (proved, _) = std::thread::scope(|scope| {
+        let word = scope.spawn(|| declare_gone(&stage, &["--seat", "2"]).ok());
+        let proving = client.prove_prepared(prepared, &request, &shown);
+        let runtime = tokio::runtime::Handle::current();
+        (tokio::task::block_in_place(|| runtime.block_on(proving)).unwrap(), word.join().unwrap())
+    });
+    assert_eq!((proved.stats.setbacks[0].kind(), proved.stats.sessions_lost), ("log_unavailable", 0));
+    tokio::task::block_in_place(|| drop(network));
 }

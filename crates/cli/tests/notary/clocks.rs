@@ -10,7 +10,7 @@ use blindnotary_log_client::protocol::level;
 use blindnotary_log_client::{Load, LogClient, REPORT_INTERVAL, WallClock};
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope, SessionId, SigningKey, Trust};
-use blindnotary_wire::Reason;
+use blindnotary_wire::{Abort, Fault, Phase, Reason};
 use serde_json::Value;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
@@ -104,12 +104,36 @@ async fn a_post_is_not_sent_through_a_session_that_was_prepared_before_log_time_
         stage.run(&["log", "reset-time", "--dir", "."]).json(0)["reset"] == true
     })
     .await;
-    // Until the notary has heard of the reset, it dates new sessions ahead too.
-    stage.until_a_session_ends_for_the_log().await;
     stage.proved().await;
+    stage.until_a_session_ends_for_the_log().await;
     let request = stage.request().body("a=1").secrets(Secrets::Guessable);
     let proved = client.prove_prepared(prepared, &request, &whole_body()).await.unwrap();
     assert!(is_true(proved.capture.attestation.session.time_ms()) && proved.stats.sessions_lost == 0);
+}
+
+/// The notary is far from the log, so a borrower reaches it before the news does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_reset_of_log_time_costs_a_new_session_no_login_and_a_prepared_one_is_warned_before_it_ends() {
+    let mut stage = Stage::new(1, &[]);
+    let network = stage.insert_network();
+    let skew_ms = Arc::new(AtomicI64::new(0));
+    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
+    network.move_away(NOTARY, Duration::from_millis(600)).unwrap();
+    pause_the_machine(&stage, &skew_ms, 50_000).await;
+    stage.proved().await;
+    let mut early = Borrower::admit(&stage).await;
+    let _prepared = early.prepare().await;
+    let link = early.link.clone();
+    let ending = tokio::spawn(async move { link.watch().await });
+    skew_ms.store(0, Relaxed);
+    let reset = async || stage.run(&["log", "reset-time", "--dir", "."]).json(0)["reset"] == true;
+    until("log time is reset", reset).await;
+    let request = stage.request().body("a=1").secrets(Secrets::Guessable);
+    let proved = stage.client().prove(&request, &whole_body()).await.unwrap();
+    assert!(is_true(proved.capture.attestation.session.time_ms()) && proved.stats.sessions_lost == 0);
+    assert_eq!(ending.await.unwrap(), Fault::Aborted(Abort::LogUnavailable(Phase::Prepared)));
+    assert!(early.link.traffic().lacks_log, "its last heartbeat gave no warning");
+    block_in_place(|| drop(network));
 }
 
 pub fn notarys_log(stage: &Stage) -> LogClient {

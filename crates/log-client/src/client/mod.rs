@@ -424,8 +424,8 @@ impl LogClient {
             _ => None,
         };
         let time_ms = self.ask(request, deadline, time_of).await?;
-        if self.now_ms().is_some_and(|own_ms| time_ms.saturating_sub(own_ms) > REACHABLE.as_millis() as u64) {
-            // The last poll is older than it seems, so the next is due.
+        if self.now_ms().is_some_and(|own_ms| time_ms.abs_diff(own_ms) > REACHABLE.as_millis() as u64) {
+            // The last poll is older than it seems, or log time has been reset, so the next is due.
             self.0.tracker.suspect();
         }
         Ok(time_ms)

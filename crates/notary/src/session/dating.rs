@@ -43,7 +43,7 @@ impl Dating {
         let (began, (answer, verdict), asked) = (Instant::now(), watch::channel(None), log.clone());
         let asking = tokio::spawn(async move {
             let log_ms = asked.fresh_time_ms(began + CONFIRMATION).await;
-            answer.send_replace(Some(log_ms.and_then(|log_ms| check_id(log_ms, read(id, began)))));
+            answer.send_replace(Some(log_ms.and_then(|log_ms| check_id(log_ms, id, read(id, began)))));
         });
         Self {
             id,
@@ -65,6 +65,11 @@ impl Dating {
         let [lead_ms, left_ms] = [ID_LEAD, ID_LIFETIME - TO_FINISH].map(|it| it.as_millis() as u64);
         (loss_ms != self.losses.1 && id_ms < loss_ms)
             || self.log.now_ms().is_some_and(|log_ms| id_ms > log_ms + lead_ms || id_ms + left_ms < log_ms)
+    }
+
+    /// Whether the session has outlasted an outage of the log, and may yet turn out to have [lapsed](Self::has_lapsed) in it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.losses.0.may_have_one_since(self.began)
     }
 
     /// When the log stops taking entries for this session.
@@ -108,7 +113,12 @@ fn read(id: SessionId, began: Instant) -> u64 {
     id.time_ms() + began.elapsed().as_millis() as u64
 }
 
-fn check_id(log_ms: u64, own_ms: u64) -> Result<(), LogError> {
+fn check_id(log_ms: u64, id: SessionId, own_ms: u64) -> Result<(), LogError> {
+    if id.time_ms() > log_ms + ID_LEAD.as_millis() as u64 {
+        return Err(LogError::Unavailable(
+            "its time is behind the session's; was log time just reset?".into(),
+        ));
+    }
     match log_ms.saturating_sub(own_ms) {
         ..=ID_TOLERANCE_MS => Ok(()),
         lag_ms => Err(LogError::Unavailable(format!(

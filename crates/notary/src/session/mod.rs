@@ -281,8 +281,9 @@ impl Session {
             }
             // Only the borrower knows whether its request can go to another notary, so the session goes on.
             let is_late = pace::limit(self.phase).is_none() && start.elapsed() >= LATE_APPEND;
+            let has_log = self.services.log.is_reachable() && !self.dating.is_in_doubt();
             let has_lapsed = self.dating.has_lapsed();
-            if self.services.log.is_reachable() && !is_late && !has_lapsed && ending.is_none() {
+            if has_log && !is_late && !has_lapsed && ending.is_none() {
                 self.link.heartbeat()
             } else {
                 self.link.heartbeat_without_log()
