@@ -9,14 +9,17 @@ import argparse
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
 from typing import Any
 
 SIZES = [2048, 4096, 6144, 8192]
+TURN = 0.05
 
 
 def descendants(pid: int) -> Iterator[int]:
@@ -26,33 +29,70 @@ def descendants(pid: int) -> Iterator[int]:
             yield from descendants(child)
 
 
-def pin_notary(bench: int, core: int) -> bool:
-    """Moves the notary that `bench` has started to `core`, if it has its threads yet."""
+def pin_notary(bench: int, core: int) -> int | None:
+    """Moves the notary that `bench` has started to `core` and returns its id, if it has its threads yet."""
     with contextlib.suppress(OSError):
         for pid in descendants(bench):
             threads = list(Path(f"/proc/{pid}/task").iterdir())
             if any((thread / "comm").read_text() == "compute\n" for thread in threads):
                 for thread in threads:
                     os.sched_setaffinity(int(thread.name), {core})
-                return True
-    return False
+                return pid
+    return None
+
+
+@dataclass
+class Run:
+    """One `bench`, and a handle on its notary that can't come to mean another process."""
+
+    bench: subprocess.Popen[str]
+    notary: int
+
+    @staticmethod
+    def start(build: Path, options: list[str]) -> "Run":
+        *others, core = sorted(os.sched_getaffinity(0))
+        command: list[str | Path] = [
+            *("taskset", "--cpu-list", ",".join(map(str, others)), build / "bench"),
+            *("--json", "--only=tls13", "--borrower=library"),
+            *("--notaries=1", "--notary-setting=threads=1", *options),
+        ]
+        bench = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        while (notary := pin_notary(bench.pid, core)) is None:
+            if bench.poll() is not None:
+                raise SystemExit(f"{build}/bench failed:\n{bench.communicate()[0]}")
+            time.sleep(0.01)
+        return Run(bench, os.pidfd_open(notary))
+
+    def signal(self, number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.notary, number)
+
+    def report(self) -> dict[str, Any]:
+        output, _ = self.bench.communicate()
+        os.close(self.notary)
+        if self.bench.returncode != 0:
+            raise SystemExit(f"bench failed:\n{output}")
+        report: dict[str, Any] = json.loads(output.splitlines()[0])
+        return report
 
 
 def run(build: Path, options: list[str]) -> dict[str, Any]:
-    *others, core = sorted(os.sched_getaffinity(0))
-    command: list[str | Path] = [
-        *("taskset", "--cpu-list", ",".join(map(str, others)), build / "bench"),
-        *("--json", "--only=tls13", "--borrower=library"),
-        *("--notaries=1", "--notary-setting=threads=1", *options),
-    ]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as bench:
-        while bench.poll() is None and not pin_notary(bench.pid, core):
-            time.sleep(0.01)
-        output, _ = bench.communicate()
-    if bench.returncode != 0:
-        raise SystemExit(f"{build}/bench failed:\n{output}")
-    report: dict[str, Any] = json.loads(output.splitlines()[0])
-    return report
+    return Run.start(build, options).report()
+
+
+def run_together(builds: list[Path], options: list[str]) -> list[dict[str, Any]]:
+    """Runs all the builds at once. Their notaries take turns on the core, so a busy machine slows them alike."""
+    runs = [Run.start(build, options) for build in builds]
+    try:
+        while len(live := [it for it in runs if it.bench.poll() is None]) > 1:
+            for turn in live:
+                for it in sorted(live, key=lambda it: it is turn):
+                    it.signal(signal.SIGCONT if it is turn else signal.SIGSTOP)
+                time.sleep(TURN)
+    finally:
+        for it in runs:
+            it.signal(signal.SIGCONT)
+    return [it.report() for it in runs]
 
 
 def cpu_ms(report: dict[str, Any]) -> float:
@@ -80,12 +120,21 @@ def each_size(builds: list[Path], rounds: int, options: list[str]) -> None:
         )
 
 
-def saturated(builds: list[Path], rounds: int, options: list[str]) -> None:
+def saturated(
+    builds: list[Path], rounds: int, together: bool, options: list[str]
+) -> None:
+    options = [*(f"--request={size}" for size in SIZES), *options]
     for _ in range(rounds):
-        for build in builds:
-            report = run(build, [*(f"--request={size}" for size in SIZES), *options])
+        each = (run(build, options) for build in builds)
+        first = None
+        for build, report in zip(
+            builds, run_together(builds, options) if together else each
+        ):
+            first = first or cpu_ms(report)
             print(
-                f"{report['steady_goodput']:.2f} proofs/s at {cpu_ms(report):.1f} ms: {build}",
+                f"{report['steady_goodput']:.2f} proofs/s at {cpu_ms(report):.1f} ms,",
+                f"{cpu_ms(report) / first:.3f} of the first build's,",
+                f"in {report['costs']['notary']['peak_mib']:.0f} MiB: {build}",
                 flush=True,
             )
 
@@ -107,11 +156,16 @@ def main() -> None:
         metavar="SECONDS",
         help="mix the sizes, keep the core full, and count its proofs a second",
     )
+    parser.add_argument(
+        "--together",
+        action="store_true",
+        help="with --saturate, on a busy machine: run the builds at once, in turns of 50 ms",
+    )
     args, options = parser.parse_known_args()
     options += [f"--concurrency={args.concurrency or (40 if args.saturate else 4)}"]
     if args.saturate:
         load = [f"--duration={args.saturate}s", "--ramp=3s"]
-        saturated(args.builds, args.rounds, load + options)
+        saturated(args.builds, args.rounds, args.together, load + options)
     else:
         load = [f"--proofs={args.proofs}", "--ramp=1s"]
         each_size(args.builds, args.rounds, load + options)
