@@ -13,7 +13,111 @@ const LARGE: usize = 128 * 1024;
 /// A multiple of every size of small page.
 const PAGE: usize = 64 * 1024;
 
+#[path = "recent.rs"]
+mod recent;
+struct Top;
+static ALIGN: AtomicUsize = AtomicUsize::new(usize::MAX);
+fn lined(l: Layout) -> bool {
+    l.size() >= ALIGN.load(Ordering::Relaxed) && l.align() <= 64
+}
+static INIT: AtomicBool = AtomicBool::new(false);
+#[cold]
+fn init() {
+    INIT.store(true, Ordering::Relaxed);
+    unsafe {
+        let from = libc::getenv(c"H_FROM".as_ptr());
+        let keep = libc::getenv(c"H_KEEP".as_ptr());
+        let a = libc::getenv(c"H_ALIGN".as_ptr());
+        if !a.is_null() {
+            ALIGN.store(libc::atoi(a) as usize, Ordering::Relaxed);
+        }
+        if !libc::getenv(c"H_MIHUGE".as_ptr()).is_null() {
+            let p = MiMalloc.alloc(Layout::new::<u64>()).addr();
+            libc::madvise(
+                ptr::without_provenance_mut(p.next_multiple_of(2 << 20)),
+                900 << 20,
+                libc::MADV_HUGEPAGE,
+            );
+        }
+        let to = libc::getenv(c"H_TO".as_ptr());
+        if !to.is_null() {
+            recent::TO.store(libc::atoi(to) as usize, Ordering::Relaxed);
+        }
+        if !from.is_null() {
+            recent::FROM.store(libc::atoi(from) as usize, Ordering::Relaxed);
+            recent::KEEP.store(libc::atoi(keep) as usize, Ordering::Relaxed);
+        }
+    }
+}
+unsafe impl GlobalAlloc for Top {
+    #[inline(never)]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if !INIT.load(Ordering::Relaxed) {
+            init()
+        }
+        unsafe {
+            if lined(layout) {
+                let raw = Glibc.alloc(Layout::from_size_align_unchecked(layout.size() + 64, 16));
+                let skip = 64 - raw.addr() % 64;
+                raw.add(skip - 1).write(skip as u8);
+                return raw.add(skip);
+            }
+            if !recent::serves(layout) {
+                return ALLOCATOR.alloc(layout);
+            }
+            let (class, size) = recent::class(layout.size());
+            let block = recent::pop(class, size);
+            if block.is_null() {
+                Glibc.alloc(Layout::from_size_align_unchecked(
+                    if size >= 8192 { size + 432 } else { size },
+                    16,
+                ))
+            } else {
+                block
+            }
+        }
+    }
+    #[inline(never)]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe {
+            let block = self.alloc(layout);
+            block.write_bytes(0, layout.size());
+            block
+        }
+    }
+    #[inline(never)]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe {
+            if lined(layout) {
+                return libc::free(block.sub(block.sub(1).read() as usize).cast());
+            }
+            if !recent::serves(layout) {
+                return ALLOCATOR.dealloc(block, layout);
+            }
+            let (class, size) = recent::class(layout.size());
+            if !recent::push(block, class, size) {
+                System.dealloc(block, layout)
+            }
+        }
+    }
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            let new = Layout::from_size_align_unchecked(size, layout.align());
+            match (recent::serves(layout), recent::serves(new)) {
+                _ if lined(layout) || lined(new) => {}
+                (false, false) => return ALLOCATOR.realloc(block, layout, size),
+                (true, true) if recent::class(layout.size()) == recent::class(size) => return block,
+                _ => {}
+            }
+            let moved = self.alloc(new);
+            ptr::copy_nonoverlapping(block, moved, layout.size().min(size));
+            self.dealloc(block, layout);
+            moved
+        }
+    }
+}
 #[global_allocator]
+static TOP: Top = Top;
 static ALLOCATOR: Split = Split { crowded: AtomicBool::new(true) };
 
 /// Where glibc's heap ended when the kernel was last asked to give it huge pages. Zero if it is to have none.
