@@ -8,15 +8,14 @@
 //! where the receiver [collects](Channel::collect) it. Messages may overtake bulk that the link has yet to send.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
-use blindnotary_mpc::{Error, Link, MAX_FRAME};
+use blindnotary_mpc::{Error, Link, Run};
 
 /// A frame starts with a two-byte lane: this one for messages, or a parcel's number.
 const MESSAGES: u16 = 0;
 const MAX_PARCELS: u16 = 1024;
-/// Room for a link's own header. A frame then needs no new allocation, and fills four TLS records and no fifth.
-const HEADROOM: usize = 4;
-const MAX_PAYLOAD: usize = MAX_FRAME - HEADROOM - size_of::<u16>();
 
 /// A parcel that this party has posted.
 pub struct Outgoing(u16);
@@ -55,25 +54,17 @@ enum Urgency {
 struct Unsent {
     lane: u16,
     urgency: Urgency,
-    bytes: Vec<u8>,
+    bytes: Arc<Vec<u8>>,
     from: usize,
 }
 
 impl Unsent {
-    /// Frees what has been sent once that is the greater part, so that no byte moves often.
+    /// Frees what has been sent once that is most of it, so that few bytes ever move.
     fn shed(&mut self) {
-        if 2 * self.from > self.bytes.len() {
-            self.bytes.drain(..std::mem::take(&mut self.from));
-            self.bytes.shrink_to_fit();
+        if 4 * self.from > 3 * self.bytes.len() {
+            self.bytes = self.bytes[std::mem::take(&mut self.from)..].to_vec().into();
         }
     }
-}
-
-fn frame(lane: u16, payload: &[u8]) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(HEADROOM + size_of_val(&lane) + payload.len());
-    frame.extend(lane.to_be_bytes());
-    frame.extend_from_slice(payload);
-    frame
 }
 
 /// One party's end of the traffic.
@@ -149,7 +140,7 @@ impl Channel {
     /// Hands the queued messages to the link.
     pub async fn flush(&mut self, link: &mut impl Link) -> Result<(), Error> {
         let messages = std::mem::take(&mut self.outbox);
-        self.transmit(link, (MESSAGES, Urgency::First), &messages).await
+        self.transmit_first(link, MESSAGES, messages).await
     }
 
     /// Ends this party's turn: sends the queued messages, then a slice of bulk behind them.
@@ -220,7 +211,7 @@ impl Channel {
 
     fn queue(&mut self, bytes: Vec<u8>, urgency: Urgency) -> Outgoing {
         let parcel = self.reserve();
-        self.unsent.push_back(Unsent { lane: parcel.0, urgency, bytes, from: 0 });
+        self.unsent.push_back(Unsent { lane: parcel.0, urgency, bytes: bytes.into(), from: 0 });
         parcel
     }
 
@@ -245,7 +236,7 @@ impl Channel {
         bytes: &[u8],
     ) -> Result<(), Error> {
         self.flush(link).await?;
-        self.transmit(link, (parcel.0, Urgency::First), bytes).await
+        self.transmit_first(link, parcel.0, bytes.to_vec()).await
     }
 
     /// Makes room for the other party's next parcel.
@@ -261,7 +252,7 @@ impl Channel {
         let position = self.unsent.iter().position(|unsent| unsent.lane == parcel.0);
         let Some(rest) = position.and_then(|position| self.unsent.remove(position)) else { return Ok(()) };
         self.flush(link).await?;
-        self.transmit(link, (rest.lane, rest.urgency), &rest.bytes[rest.from..]).await?;
+        self.transmit(link, &rest, rest.from..rest.bytes.len()).await?;
         self.flight -= rest.bytes.len() - rest.from;
         Ok(())
     }
@@ -322,7 +313,7 @@ impl Channel {
             && let Some(mut parcel) = self.unsent.pop_front_if(|_| self.flight < size)
         {
             let end = parcel.bytes.len().min(parcel.from.saturating_add(size - self.flight));
-            self.transmit(link, (parcel.lane, parcel.urgency), &parcel.bytes[parcel.from..end]).await?;
+            self.transmit(link, &parcel, parcel.from..end).await?;
             parcel.from = end;
             if end < parcel.bytes.len() {
                 parcel.shed();
@@ -332,21 +323,25 @@ impl Channel {
         Ok(())
     }
 
+    async fn transmit_first(&mut self, link: &mut impl Link, lane: u16, bytes: Vec<u8>) -> Result<(), Error> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let all = 0..bytes.len();
+        self.transmit(link, &Unsent { lane, urgency: Urgency::First, bytes: bytes.into(), from: 0 }, all)
+            .await
+    }
+
     async fn transmit(
         &mut self,
         link: &mut impl Link,
-        (lane, urgency): (u16, Urgency),
-        bytes: &[u8],
+        parcel: &Unsent,
+        range: Range<usize>,
     ) -> Result<(), Error> {
-        for frame in bytes.chunks(MAX_PAYLOAD).map(|payload| frame(lane, payload)) {
-            match urgency {
-                Urgency::First => link.send(frame).await?,
-                Urgency::Early | Urgency::Late => link.send_behind(frame).await?,
-            }
-        }
-        self.flight += bytes.len();
-        self.spoke |= !bytes.is_empty();
-        Ok(())
+        self.flight += range.len();
+        self.spoke |= !range.is_empty();
+        let (head, gives_way) = (parcel.lane.to_be_bytes(), parcel.urgency != Urgency::First);
+        Ok(link.send_run(Run { head, bytes: parcel.bytes.clone(), range, gives_way }).await?)
     }
 
     /// Ends the flight and files the next frame that arrives. The caller lacks `missing` bytes.

@@ -11,4 +11,4 @@ mod link;
 pub mod ot;
 
 pub use error::Error;
-pub use link::{Link, LinkError, MAX_FRAME};
+pub use link::{Link, LinkError, MAX_FRAME, Run};

@@ -3,6 +3,7 @@
 //! A session computes for tens of milliseconds at a stretch. On the runtime that owns the sockets, that
 //! would hold up accepting, refusing, heartbeats and the log. Here it holds up only other sessions.
 //! The one in the latest phase goes first, and then the oldest, so a handshake that a server is waiting on overtakes set-ups.
+//! It does so even in the middle of their steps, wherever they [pause](Turn::pause).
 //! In a flood, the sessions of tenants that are over their share come after all others.
 
 use std::cmp::Reverse;
@@ -13,6 +14,7 @@ use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Poll;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -77,6 +79,13 @@ impl Stopwatch {
     }
 }
 
+/// A session's place in the pool, for one phase.
+#[derive(Clone)]
+pub(crate) struct Turn {
+    shared: Arc<Shared>,
+    rank: Rank,
+}
+
 /// The work panicked, or the pool has stopped.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Lost;
@@ -91,10 +100,25 @@ impl Compute {
         Ok(pool)
     }
 
-    /// Runs `work` here, for a session in this `phase` that was admitted at `admitted_ms`. Dropping the future cancels it.
+    /// The place of a session in this `phase` that was admitted at `admitted_ms`.
+    pub fn turn(&self, (is_heavy, phase, admitted_ms): (bool, Phase, u64)) -> Turn {
+        Turn { shared: self.shared.clone(), rank: (is_heavy, Reverse(phase), admitted_ms) }
+    }
+
+    pub fn runnable(&self) -> admission::Runnable {
+        let queue = self.shared.queue.lock();
+        let first = queue.runnable.values().map(|(_, since)| *since).min();
+        admission::Runnable {
+            count: queue.runnable.len(),
+            longest_wait: first.map(|since| since.elapsed()).unwrap_or_default(),
+        }
+    }
+}
+
+impl Turn {
+    /// Runs `work` on the pool. Dropping the future cancels it.
     pub fn run<T, F>(
         &self,
-        (is_heavy, phase, admitted_ms): (bool, Phase, u64),
         stopwatch: Stopwatch,
         work: F,
     ) -> impl Future<Output = Result<T, Lost>> + use<T, F>
@@ -115,23 +139,28 @@ impl Compute {
             })
             .await
         };
-        let shared = self.shared.clone();
+        let Self { shared, rank } = self.clone();
         let (runnable, task) = async_task::spawn(timed, move |runnable| {
             let now = Instant::now();
             *stopwatch.0.queued_since.lock() = Some(now);
-            shared.push((is_heavy, Reverse(phase), admitted_ms), runnable, now);
+            shared.push(rank, runnable, now);
         });
         runnable.schedule();
         task.fallible().map(|outcome| outcome.and_then(Result::ok).ok_or(Lost))
     }
 
-    pub fn runnable(&self) -> admission::Runnable {
-        let queue = self.shared.queue.lock();
-        let first = queue.runnable.values().map(|(_, since)| *since).min();
-        admission::Runnable {
-            count: queue.runnable.len(),
-            longest_wait: first.map(|since| since.elapsed()).unwrap_or_default(),
-        }
+    /// Gives the thread up if a session that goes before this one is waiting for it.
+    pub async fn pause(&self) {
+        poll_fn(|cx| {
+            let queue = self.shared.queue.lock();
+            if queue.runnable.first_key_value().is_none_or(|((first, _), _)| *first >= self.rank) {
+                return Poll::Ready(());
+            }
+            drop(queue);
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await
     }
 }
 
@@ -189,8 +218,9 @@ mod tests {
     async fn the_session_that_is_furthest_along_goes_first_and_the_others_waits_are_counted() {
         let pool = Compute::start(1).unwrap();
         let (release, held) = mpsc::channel();
-        let blocker =
-            pool.run((false, Phase::Attest, 0), Stopwatch::default(), async move { held.recv().unwrap() });
+        let blocker = pool
+            .turn((false, Phase::Attest, 0))
+            .run(Stopwatch::default(), async move { held.recv().unwrap() });
         let (ran, order) = mpsc::channel();
         let ranks = [
             (false, Phase::Handshake, 2),
@@ -202,7 +232,7 @@ mod tests {
         let tasks = [3, 2, 0, 1].map(|at| {
             let (ran, stopwatch) =
                 (ran.clone(), if at == 3 { stopwatch.clone() } else { Stopwatch::default() });
-            pool.run(ranks[at], stopwatch, async move { ran.send(at).unwrap() })
+            pool.turn(ranks[at]).run(stopwatch, async move { ran.send(at).unwrap() })
         });
         let wait = Duration::from_millis(20);
         thread::sleep(wait);
@@ -215,13 +245,37 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_step_that_pauses_lets_only_those_run_that_go_before_it() {
+        let pool = Compute::start(1).unwrap();
+        let [(begin, begun), (release, held)] = [mpsc::channel(), mpsc::channel()];
+        let (ran, order) = mpsc::channel();
+        let (turn, done) = (pool.turn((false, Phase::Setup, 2)), ran.clone());
+        let long = turn.clone().run(Stopwatch::default(), async move {
+            begin.send(()).unwrap();
+            held.recv().unwrap();
+            turn.pause().await;
+            done.send(2).unwrap();
+        });
+        begun.recv().unwrap();
+        let others = [(Phase::Setup, 3), (Phase::Setup, 1), (Phase::Handshake, 4)].map(|(phase, ms)| {
+            let ran = ran.clone();
+            pool.turn((false, phase, ms)).run(Stopwatch::default(), async move { ran.send(ms).unwrap() })
+        });
+        release.send(()).unwrap();
+        long.await.unwrap();
+        futures::future::try_join_all(others).await.unwrap();
+        assert_eq!(order.try_iter().collect::<Vec<_>>(), [4, 1, 2, 3]);
+    }
+
+    #[tokio::test]
     async fn a_panic_costs_one_session_and_no_thread() {
         let pool = Compute::start(1).unwrap();
         assert_eq!(
-            pool.run::<(), _>((false, Phase::Setup, 0), Stopwatch::default(), async { panic!("planted") })
+            pool.turn((false, Phase::Setup, 0))
+                .run::<(), _>(Stopwatch::default(), async { panic!("planted") })
                 .await,
             Err(Lost)
         );
-        assert_eq!(pool.run((false, Phase::Setup, 0), Stopwatch::default(), async { 7 }).await, Ok(7));
+        assert_eq!(pool.turn((false, Phase::Setup, 0)).run(Stopwatch::default(), async { 7 }).await, Ok(7));
     }
 }

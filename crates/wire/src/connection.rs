@@ -15,7 +15,10 @@ use std::{io, mem};
 
 use futures::io::{AsyncRead, AsyncWrite};
 
-use crate::{Abort, Frame, FrameError, HEADER_LEN, HEARTBEAT, Header, Link, LinkError, MAX_FRAME, Message};
+use crate::outbox::Outbox;
+use crate::{
+    Abort, Frame, FrameError, HEADER_LEN, HEARTBEAT, Header, Link, LinkError, MAX_FRAME, Message, Run,
+};
 
 /// How much [`Connection::watch`] keeps for a session that isn't reading.
 pub const MAX_READ_AHEAD: usize = 64 << 20;
@@ -121,11 +124,7 @@ struct State<S> {
     is_padded: bool,
 
     pump: Waker,
-    outbox: VecDeque<Vec<u8>>,
-    /// Frames that enter the outbox one at a time, when it is empty.
-    behind: VecDeque<Vec<u8>>,
-    /// How much of the outbox's first frame the stream has taken.
-    written: usize,
+    outbox: Outbox,
     unflushed: bool,
     writable: bool,
     sent_since_receive: bool,
@@ -157,8 +156,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
         if !self.writable || bytes.is_empty() {
             return;
         }
-        self.traffic.queued += bytes.len() as u64;
-        self.outbox.push_back(bytes);
+        self.outbox.push(bytes);
         self.drain();
     }
 
@@ -184,30 +182,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
         if ready!(self.poll_write_all(cx)).is_err() {
             self.writable = false;
             self.unflushed = false;
-            self.traffic.queued = 0;
-            self.outbox.clear();
-            self.behind.clear();
+            self.outbox = Outbox::default();
         }
         Poll::Ready(())
     }
 
     fn poll_write_all(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while let Some(frame) = self.outbox.front() {
-            let taken = ready!(Pin::new(&mut self.stream).poll_write(cx, &frame[self.written..]))?;
+        while let Some(bytes) = self.outbox.front() {
+            let taken = ready!(Pin::new(&mut self.stream).poll_write(cx, bytes))?;
             if taken == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
             self.unflushed = true;
             self.traffic.sent += taken as u64;
-            self.traffic.queued -= taken as u64;
-            self.written += taken;
-            if self.written == frame.len() {
-                self.written = 0;
-                self.outbox.pop_front();
-                if self.outbox.is_empty() {
-                    self.outbox.extend(self.behind.pop_front());
-                }
-            }
+            self.outbox.advance(taken);
         }
         if self.unflushed {
             ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
@@ -339,9 +327,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             gathered: None,
             is_padded: false,
             pump: Waker::noop().clone(),
-            outbox: VecDeque::new(),
-            behind: VecDeque::new(),
-            written: 0,
+            outbox: Outbox::default(),
             unflushed: false,
             writable: true,
             sent_since_receive: false,
@@ -398,7 +384,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let mut state = lock(&self.state);
         let lacks_log = matches!(frame, Frame::NoLog);
         let is_news = mem::replace(&mut state.traffic.lacks_log, lacks_log) != lacks_log;
-        if is_news || (state.outbox.is_empty() && !state.unflushed) {
+        if is_news || (state.outbox.len() == 0 && !state.unflushed) {
             state.unanswered = state.unanswered.saturating_add(1);
             state.push(frame.encode());
         }
@@ -419,10 +405,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Drops every queued frame that hasn't begun to leave, and tells the peer why the session ends.
     pub fn abort(&self, why: Abort) {
         let mut state = lock(&self.state);
-        let begun = usize::from(state.written > 0);
-        state.outbox.truncate(begun);
-        state.behind.clear();
-        state.traffic.queued = state.outbox.front().map_or(0, |frame| frame.len() - state.written) as u64;
+        state.outbox.keep_begun();
         state.send(Frame::Message(Message::Abort(why)));
     }
 
@@ -457,7 +440,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// The counts so far.
     pub fn traffic(&self) -> Traffic {
-        lock(&self.state).traffic
+        let state = lock(&self.state);
+        Traffic { queued: state.outbox.len(), ..state.traffic }
     }
 
     /// Lends out the stream, to be tuned. Reading or writing it would tear a frame.
@@ -485,17 +469,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link for Connection<S> {
         Ok(())
     }
 
-    async fn send_behind(&mut self, frame: Vec<u8>) -> Result<(), LinkError> {
-        if let mut state = lock(&self.state)
-            && !state.outbox.is_empty()
-            && (1..=MAX_FRAME).contains(&frame.len())
-        {
-            let bytes = Frame::Protocol(frame).encode();
-            state.traffic.queued += bytes.len() as u64;
-            state.behind.push_back(bytes);
-            return Ok(());
+    async fn send_run(&mut self, run: Run) -> Result<(), LinkError> {
+        let mut state = lock(&self.state);
+        if state.writable && !run.range.is_empty() {
+            state.sent_since_receive = true;
+            state.outbox.push_run(run);
+            state.drain();
         }
-        self.send(frame).await
+        Ok(())
     }
 
     async fn recv(&mut self) -> Result<Vec<u8>, LinkError> {

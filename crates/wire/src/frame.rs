@@ -68,10 +68,15 @@ impl Header {
     }
 }
 
+fn header(kind: u8, len: usize) -> [u8; HEADER_LEN] {
+    let [_, a, b, c] = (len as u32).to_be_bytes();
+    [kind, a, b, c]
+}
+
 impl Frame {
     /// The header and the payload.
     pub fn encode(self) -> Vec<u8> {
-        let (kind, mut bytes) = match self {
+        let (kind, bytes) = match self {
             Self::Message(message) => (MESSAGE, message.encode()),
             Self::Protocol(bytes) => (PROTOCOL, bytes),
             Self::Heartbeat => (HEARTBEAT, Vec::new()),
@@ -79,11 +84,16 @@ impl Frame {
             Self::Ack => (ACK, Vec::new()),
             Self::Padding => (PADDING, vec![0; PADDING_LEN]),
         };
-        let [_, a, b, c] = (bytes.len() as u32).to_be_bytes();
-        // Left to itself, a full vector would double.
-        bytes.reserve_exact(HEADER_LEN);
-        bytes.splice(..0, [kind, a, b, c]);
-        bytes
+        [&header(kind, bytes.len())[..], &bytes].concat()
+    }
+
+    /// Encodes the protocol frame that has these `parts`, at the end of `out`.
+    pub(crate) fn append_protocol(parts: [&[u8]; 2], out: &mut Vec<u8>) {
+        let len = parts[0].len() + parts[1].len();
+        out.reserve_exact(HEADER_LEN + len);
+        for part in [&header(PROTOCOL, len), parts[0], parts[1]] {
+            out.extend_from_slice(part);
+        }
     }
 
     /// The frame that `header` and the `header.payload_len()` bytes after it spell.

@@ -17,9 +17,10 @@ mod connection;
 mod error;
 mod frame;
 mod message;
+mod outbox;
 
 pub use attempt::{AttemptId, NotAnId, Tag};
-pub use blindnotary_mpc::{Link, LinkError, MAX_FRAME};
+pub use blindnotary_mpc::{Link, LinkError, MAX_FRAME, Run};
 pub use connection::{ACK_STEP, Connection, Fault, MAX_READ_AHEAD, Pump, Side, Traffic};
 pub use error::{FrameError, VERSION};
 pub use frame::{Frame, HEADER_LEN, Header, MAX_MESSAGE};

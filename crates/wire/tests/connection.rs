@@ -1,5 +1,7 @@
 //! Connections over loopback sockets.
 
+use std::sync::Arc;
+
 use blindnotary_wire::*;
 use proptest::prelude::*;
 use tokio::io::AsyncWriteExt;
@@ -46,22 +48,26 @@ async fn both_sides_send_more_than_the_sockets_hold_before_either_reads() {
 }
 
 #[tokio::test]
-async fn a_frame_overtakes_those_sent_behind_and_they_keep_their_order() {
+async fn a_frame_overtakes_runs_that_give_way_and_they_arrive_whole_and_in_order() {
     let (mut borrower, mut notary) = pair().await;
-    let frame = |i: usize| vec![i as u8; MAX_FRAME - i];
-    for i in 0..400 {
-        notary.send_behind(frame(i)).await.unwrap();
+    let bytes = Arc::new(Vec::from_iter((0..26_000_000).map(|i| (i % 251) as u8)));
+    let cuts = [0, 1, 1, MAX_FRAME - 5, 2 * MAX_FRAME - 10, 9_000_000, bytes.len()];
+    for cut in cuts.windows(2) {
+        let run = Run { head: [7, 9], bytes: bytes.clone(), range: cut[0]..cut[1], gives_way: true };
+        notary.send_run(run).await.unwrap();
     }
-    assert!(notary.send_behind(Vec::new()).await.is_err());
     notary.send(vec![1]).await.unwrap();
-    let mut frames = Vec::new();
-    for _ in 0..=400 {
-        frames.push(borrower.recv().await.unwrap());
+    let Traffic { sent, queued, .. } = notary.traffic();
+    let (mut bulk, mut overtaken) = (Vec::new(), 0);
+    while bulk.len() < bytes.len() {
+        match &borrower.recv().await.unwrap()[..] {
+            [7, 9, payload @ ..] => bulk.extend_from_slice(payload),
+            _ => overtaken = bytes.len() - bulk.len(),
+        }
     }
-    let message = frames.iter().position(|frame| frame.len() == 1).unwrap();
-    frames.remove(message);
-    assert!(message < 400 && frames.into_iter().eq((0..400).map(frame)));
-    assert_eq!(notary.traffic().queued, 0);
+    assert!(overtaken > MAX_FRAME && bulk == *bytes);
+    assert_eq!((borrower.traffic().received, notary.traffic().queued), (sent + queued, 0));
+    assert_eq!(Arc::strong_count(&bytes), 1);
 }
 
 #[tokio::test]
@@ -133,8 +139,12 @@ async fn watching_keeps_frames_skips_heartbeats_and_reports_an_abort() {
 #[tokio::test]
 async fn an_abort_overtakes_queued_bulk() {
     let (borrower, mut notary) = pair().await;
-    for _ in 0..800 {
-        notary.send(vec![0; MAX_FRAME]).await.unwrap();
+    let bytes = Arc::new(vec![0; MAX_FRAME]);
+    for gives_way in [true, false].repeat(400) {
+        notary
+            .send_run(Run { head: [0; 2], bytes: bytes.clone(), range: 0..MAX_FRAME, gives_way })
+            .await
+            .unwrap();
     }
     notary.abort(Abort::ShuttingDown);
     assert_eq!(borrower.watch().await, Fault::Aborted(Abort::ShuttingDown));

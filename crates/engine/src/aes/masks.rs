@@ -103,6 +103,7 @@ impl Masks {
 
         let mut started = Vec::new();
         for (round, place) in masks.places.iter().enumerate() {
+            link.pause().await;
             let bits = &masks.own_bits[place.clone()];
             let tags = &masks.borrowers[8 * place.start..8 * place.end];
             started.push(Method::start(engine, link, towers.has(round), bits, tags).await?);

@@ -30,7 +30,7 @@ use crate::losses::Losses;
 use crate::metrics::{DISCONNECTED, Metrics};
 use crate::room::{Booking, Room};
 use crate::tenant_metrics::TenantCounters;
-use crate::transport::{Line, Link, farewell};
+use crate::transport::{Line, Link, farewell, nudge};
 
 /// How long an append may take before the borrower is told that the log is away.
 const LATE_APPEND: Duration = Duration::from_secs(9);
@@ -76,7 +76,6 @@ pub(crate) struct Admitted {
 pub(crate) struct Session {
     services: Arc<Services>,
     link: Link,
-    line: Line,
     admitted: Admitted,
     usage: TenantCounters,
 
@@ -103,7 +102,6 @@ impl Session {
             lifeline: services.life.line(),
             usage: services.metrics.tenants.of(&admitted.tenant),
             services,
-            line: Line(link.clone()),
             link,
             admitted,
             phase: Phase::Setup,
@@ -226,11 +224,8 @@ impl Session {
         use blindnotary_session::Error;
         self.enter(phase);
         let is_heavy = self.services.room.lock().is_heavy(&self.admitted.tenant);
-        let task = self.services.compute.run(
-            (is_heavy, phase, self.admitted.id.time_ms()),
-            self.stopwatch.clone(),
-            step(self.line.clone()),
-        );
+        let turn = self.services.compute.turn((is_heavy, phase, self.admitted.id.time_ms()));
+        let task = turn.run(self.stopwatch.clone(), step(Line(self.link.clone(), turn.clone())));
         let error = match self.supervise(task).await? {
             Ok(Ok(next)) => return Ok(next),
             Ok(Err(error)) => error,
@@ -295,7 +290,7 @@ impl Session {
             let mut traffic = self.link.traffic();
             traffic.waiting &= !self.stopwatch.is_queued();
             let behind = pace.is_behind(HEARTBEAT, traffic);
-            self.line.nudge();
+            nudge(&self.link);
             match self.phase {
                 Phase::Setup | Phase::Handshake => self.report_progress(true),
                 // It may be completing its set-up, or only waiting.

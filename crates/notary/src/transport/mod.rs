@@ -10,7 +10,7 @@ use std::time::Duration;
 use blindnotary_net::tls::Clients;
 use blindnotary_net::web::{Carrier, Front, HTTP_ALPN, WebSocket};
 use blindnotary_net::{Credentials, Place, control};
-use blindnotary_wire::{Connection, Frame, Greeting, LinkError, Load, Message, Side};
+use blindnotary_wire::{Connection, Frame, Greeting, LinkError, Load, Message, Run, Side};
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -19,6 +19,7 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
 use self::socket::{Due, Envelope, Frames, Socket};
+use crate::compute::Turn;
 
 /// How long a last message may take to leave.
 const FAREWELL_TIME: Duration = Duration::from_secs(3);
@@ -27,15 +28,12 @@ const FAREWELL_TIME: Duration = Duration::from_secs(3);
 pub(crate) type Link = Connection<Compat<Frames>>;
 
 /// A link as a session's steps use it, on the compute threads.
-#[derive(Clone)]
-pub(crate) struct Line(pub Link);
+pub(crate) struct Line(pub Link, pub Turn);
 
-impl Line {
-    /// Makes a step that has slept since the last call read what has come, which may be an abort or nonsense.
-    pub fn nudge(&self) {
-        if let Some(reader) = self.0.with_stream(|frames| frames.get_mut().oversleeper()) {
-            reader.wake();
-        }
+/// Makes a step that has slept since the last call read what has come, which may be an abort or nonsense.
+pub(crate) fn nudge(link: &Link) {
+    if let Some(reader) = link.with_stream(|frames| frames.get_mut().oversleeper()) {
+        reader.wake();
     }
 }
 
@@ -44,8 +42,14 @@ impl blindnotary_wire::Link for Line {
         self.0.send(frame).await
     }
 
-    async fn send_behind(&mut self, frame: Vec<u8>) -> Result<(), LinkError> {
-        self.0.send_behind(frame).await
+    async fn send_run(&mut self, run: Run) -> Result<(), LinkError> {
+        self.0.send_run(run).await?;
+        self.pause().await;
+        Ok(())
+    }
+
+    async fn pause(&mut self) {
+        self.1.pause().await
     }
 
     async fn recv(&mut self) -> Result<Vec<u8>, LinkError> {

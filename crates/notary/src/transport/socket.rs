@@ -6,7 +6,7 @@
 //! Nor is part of what a session awaits of use, so [`Frames`] passes down how much of that is still due.
 
 use std::io::{self, Cursor, IoSlice};
-use std::mem::take;
+use std::mem::{replace, take};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -24,6 +24,8 @@ const MAX_WAIT: u64 = 128 * 1024;
 const MIN_AWAITED: usize = 1024;
 /// The most bytes read at once. The TLS library asks for as few as 4,096.
 const READ: usize = 64 * 1024;
+/// A write of this many bytes is part of a run of bulk, so more will follow it or a flush will.
+const BULK: usize = 48 * 1024;
 
 /// The outermost framing of the bytes that arrive.
 #[derive(Clone, Copy, Debug)]
@@ -100,13 +102,28 @@ pub(crate) struct Socket {
     due: Due,
     /// How many bytes the kernel collects before a wake-up.
     low_water: u64,
+    /// Whether it keeps a packet that isn't full for the next write.
+    is_corked: bool,
 }
 
 impl Socket {
     pub(super) fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         options::limit_unsent(&stream);
-        Ok(Self { stream, unread: Cursor::default(), position: None, due: Due::default(), low_water: 1 })
+        Ok(Self {
+            stream,
+            unread: Cursor::default(),
+            position: None,
+            due: Due::default(),
+            low_water: 1,
+            is_corked: false,
+        })
+    }
+
+    fn cork(&mut self, is_corked: bool) {
+        if replace(&mut self.is_corked, is_corked) != is_corked {
+            options::cork(&self.stream, is_corked);
+        }
     }
 
     pub(super) fn due(&self) -> Due {
@@ -138,7 +155,7 @@ fn poll_fill(
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, unread, position, due, low_water } = self.get_mut();
+        let Self { stream, unread, position, due, low_water, .. } = self.get_mut();
         let before = buf.filled().len();
         let poll = poll_fill(stream, unread, cx).map_ok(|()| drop(Pin::new(unread).poll_read(cx, buf)));
         if let Some(position) = position {
@@ -154,8 +171,8 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, buf)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
     }
 
     fn poll_write_vectored(
@@ -163,6 +180,9 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if bufs.iter().map(|buf| buf.len()).sum::<usize>() >= BULK {
+            self.cork(true);
+        }
         Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
     }
 
@@ -171,6 +191,7 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.cork(false);
         Pin::new(&mut self.stream).poll_flush(cx)
     }
 
@@ -202,7 +223,7 @@ impl Frames {
     /// The reader, if it has slept since the last call. It may have been sent less than it awaits,
     /// so from now on any whole record wakes it.
     pub(super) fn oversleeper(&mut self) -> Option<Waker> {
-        let (reader, _) = self.sleeper.take_if(|(_, noticed)| std::mem::replace(noticed, true))?;
+        let (reader, _) = self.sleeper.take_if(|(_, noticed)| replace(noticed, true))?;
         self.awaited = 0;
         Some(reader)
     }
@@ -250,9 +271,14 @@ mod options {
 
     sockopt_impl!(ReceiveLowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
     sockopt_impl!(UnsentLowWater, Both, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
+    sockopt_impl!(Cork, Both, libc::IPPROTO_TCP, libc::TCP_CORK, bool);
 
     pub fn limit_unsent(stream: &TcpStream) {
         let _ = nix::sys::socket::setsockopt(stream, UnsentLowWater, &UNSENT);
+    }
+
+    pub fn cork(stream: &TcpStream, is_corked: bool) {
+        let _ = nix::sys::socket::setsockopt(stream, Cork, &is_corked);
     }
 
     /// If that many bytes have arrived since the last read, Linux 4.18 and later signal it at once.
@@ -266,6 +292,8 @@ mod options {
     use super::TcpStream;
 
     pub fn limit_unsent(_: &TcpStream) {}
+
+    pub fn cork(_: &TcpStream, _: bool) {}
 
     pub fn wake_after(_: &TcpStream, _: usize) {}
 }
