@@ -14,7 +14,7 @@ mod system {
 
     pub fn keep_little() {}
 
-    pub fn set_crowded(_: bool) {}
+    pub fn fit(_: super::Demand) {}
 
     pub fn trim() {}
 }
@@ -31,6 +31,17 @@ const PERIOD: u64 = 15;
 /// A period is a lull if the busiest since the last lull admitted this many times as much.
 const LULL: u64 = 8;
 
+/// How much is asked of the heap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    /// What each thread would keep for itself is much, beside the sessions' memory.
+    Light,
+    /// Every thread has a session a second. Short blocks are quicker from its own heap, and arrays in huge pages.
+    Steady,
+    /// Threads would queue for the shared heap's lock.
+    Crowded,
+}
+
 /// Starts a thread that fits the heap to the load on so many compute `threads`. `admitted` counts sessions.
 pub fn follow(threads: usize, admitted: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
     let watch = move || {
@@ -41,7 +52,7 @@ pub fn follow(threads: usize, admitted: impl Fn() -> u64 + Send + 'static) -> io
             let now = admitted();
             let lull = load.end_second(now - before, threads as u64);
             before = now;
-            system::set_crowded(load.is_crowded());
+            system::fit(load.demand());
             // This holds up allocations while it lasts, so it isn't done under load.
             if lull {
                 system::trim();
@@ -54,6 +65,7 @@ pub fn follow(threads: usize, admitted: impl Fn() -> u64 + Send + 'static) -> io
 #[derive(Default)]
 struct Load {
     seconds: u64,
+    steady_until: u64,
     crowded_until: u64,
     /// Sessions in this period, and in the busiest since the last lull.
     recent: u64,
@@ -65,8 +77,10 @@ impl Load {
     fn end_second(&mut self, sessions: u64, threads: u64) -> bool {
         self.seconds += 1;
         self.recent += sessions;
-        // What each thread keeps for itself is little beside a session's memory, once every thread has one.
-        if sessions > CROWD || sessions >= threads {
+        if sessions >= threads {
+            self.steady_until = self.seconds + PERIOD;
+        }
+        if sessions > CROWD {
             self.crowded_until = self.seconds + PERIOD;
         }
         if !self.seconds.is_multiple_of(PERIOD) {
@@ -78,8 +92,12 @@ impl Load {
         lull
     }
 
-    fn is_crowded(&self) -> bool {
-        self.seconds < self.crowded_until
+    fn demand(&self) -> Demand {
+        match self.seconds {
+            now if now < self.crowded_until => Demand::Crowded,
+            now if now < self.steady_until => Demand::Steady,
+            _ => Demand::Light,
+        }
     }
 }
 
@@ -96,9 +114,9 @@ mod tests {
                 lulls,
                 "at {rate} a second"
             );
-            assert_eq!(load.is_crowded(), rate > CROWD);
+            assert_eq!(load.demand(), if rate > CROWD { Demand::Crowded } else { Demand::Light });
         }
         load.end_second(1, 1);
-        assert!(load.is_crowded());
+        assert_eq!(load.demand(), Demand::Steady);
     }
 }
