@@ -124,3 +124,22 @@ async fn known_issue_a_borrowers_list_names_a_notary_that_has_just_stopped() {
         assert_eq!(count, 1, "the list names a notary that has stopped");
     }
 }
+
+/// An eviction gives no notice, so its abort can cross the key exchange.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the login was spent")]
+async fn known_issue_a_login_that_ends_as_its_prepared_session_is_evicted_is_not_spent() {
+    let stage = Stage::new(1, &["max_sessions=1"]);
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    let prepared = client.prepare(1024).await.unwrap();
+    puppet.change(|world| world.lines[0].held = true);
+    stage.proved().await;
+    let (tell, exposed) = std::sync::mpsc::channel();
+    let budget = Budget::default().on_change(move |count| _ = tell.send(count));
+    let (request, options) = (stage.request().budget(budget.clone()), balance());
+    let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));
+    show.until("the key exchange", |_| exposed.try_iter().any(|count| count > 0)).await;
+    puppet.change(|world| world.lines[0].held = false);
+    show.until("its end", |world| world.lines[0].dropped).await;
+    assert_eq!(budget.spent(), 0, "the login was spent");
+}
