@@ -42,6 +42,11 @@ impl<T: Pod> Aligned<T> {
         self.padded.extend_from_slice(items);
     }
 
+    #[inline(always)]
+    pub(super) fn extend_by(&mut self, items: impl Iterator<Item = T>) {
+        self.padded.extend(items);
+    }
+
     /// Forgets the last `count` items.
     #[inline(always)]
     pub(super) fn retract(&mut self, count: usize) {

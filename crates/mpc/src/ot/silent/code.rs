@@ -3,10 +3,11 @@
 //! Each tree's leaves take on the running sums of the tree before, in a shuffled order. The results are shuffled
 //! together, and every 128 are multiplied by the generator of RM(3, 7). The map is fixed and public.
 
+use std::hint::black_box;
 use std::ops::{BitXor, BitXorAssign, Range};
 
 use blindnotary_crypto::{Gf128, Lanes, Vectorized, prefetch_lines, vectorized, widened};
-use bytemuck::{Pod, cast_slice_mut};
+use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
 use wide::u64x2;
 
 use super::aligned::{Aligned, LINE};
@@ -25,24 +26,24 @@ pub const RUN: usize = PIECE;
 /// What the map is applied to: a block for MACs and keys, or one byte for eight batches' bits.
 pub(super) trait Element: Pod + Default {
     /// The same bits, as they move in one instruction.
-    type Sum: Pod + BitXorAssign;
+    type Plain: Pod + BitXorAssign;
 
     /// A register of up to [`SIDE_BY_SIDE`] elements.
     type Word<L: Lanes>: Copy + BitXor<Output = Self::Word<L>>;
 
     /// The first elements that fit a word.
-    fn join<L: Lanes>(elements: [Self; SIDE_BY_SIDE]) -> Self::Word<L>;
+    fn join<L: Lanes>(elements: [Self::Plain; SIDE_BY_SIDE]) -> Self::Word<L>;
 
     /// Overwrites the first elements.
     fn store<L: Lanes>(word: Self::Word<L>, elements: &mut [Self]);
 }
 
 impl Element for u8 {
-    type Sum = Self;
+    type Plain = Self;
     type Word<L: Lanes> = u32;
 
     #[inline(always)]
-    fn join<L: Lanes>(elements: [Self; SIDE_BY_SIDE]) -> u32 {
+    fn join<L: Lanes>(elements: [Self::Plain; SIDE_BY_SIDE]) -> u32 {
         u32::from_le_bytes(elements)
     }
 
@@ -53,12 +54,12 @@ impl Element for u8 {
 }
 
 impl Element for Gf128 {
-    type Sum = u64x2;
+    type Plain = u64x2;
     type Word<L: Lanes> = L;
 
     #[inline(always)]
-    fn join<L: Lanes>([a, b, c, d]: [Self; SIDE_BY_SIDE]) -> L {
-        L::gather([&a, &b, &c, &d])
+    fn join<L: Lanes>([a, b, c, d]: [u64x2; SIDE_BY_SIDE]) -> L {
+        L::gather([&cast(a), &cast(b), &cast(c), &cast(d)])
     }
 
     #[inline(always)]
@@ -99,14 +100,14 @@ impl<T: Element> Encoder<T> {
         self.hints.start(ahead * size_of::<T>(), std::ptr::from_ref(route).wrapping_add(1));
 
         let elements =
-            cast_slice_mut::<T, T::Sum>(&mut self.elements).first_chunk_mut().expect("it has room");
+            cast_slice_mut::<T, T::Plain>(&mut self.elements).first_chunk_mut().expect("it has room");
         widened(
             #[inline(always)]
             || accumulate(route, elements, &mut self.hints),
         );
         grow(&mut self.elements[..LEAVES], &mut self.hints);
         if self.absorbed > LEAD {
-            let elements = self.elements.first_chunk().expect("it has room");
+            let elements = cast_slice(&self.elements).first_chunk().expect("it has room");
             vectorized(Deal { route, elements, first: self.first, pieces: &mut self.pieces });
         }
     }
@@ -132,9 +133,14 @@ impl<T: Element> Encoder<T> {
             }
             drop(spent);
             piece.resize(PIECE_ROOM);
+            if cfg!(target_family = "wasm") {
+                // A browser takes no hints, but lines that are read in order come from memory ahead of their turn.
+                let lines = cast_slice::<_, u8>(&piece).iter().step_by(LINE);
+                black_box(lines.fold(0, |sum, byte| sum ^ byte));
+            }
             let turns = &ROUTES.turns[number * PIECE..];
             vectorized(ReedMuller {
-                piece: piece.first_chunk().expect("it has that length"),
+                piece: cast_slice(&piece).first_chunk().expect("it has that length"),
                 turns: &turns[..PIECE.min(turns.len())],
                 later: pieces.peek().map_or(&piece, |(_, next)| next).as_ptr(),
                 outputs: &mut outputs[number % 2 * RUN / 2..],
@@ -195,7 +201,7 @@ impl Hints {
 /// Appends a tree's elements to their pieces.
 struct Deal<'a, T: Element> {
     route: &'a Route,
-    elements: &'a [T; WINDOW],
+    elements: &'a [T::Plain; WINDOW],
     first: usize,
     pieces: &'a mut [Aligned<T>],
 }
@@ -210,11 +216,17 @@ impl<T: Element> Vectorized for Deal<'_, T> {
         let width = size_of::<T::Word<L>>() / size_of::<T>();
         for (number, piece) in (self.first..).zip(self.pieces) {
             let (len, places) = self.route.share(number);
+            let padded = len.next_multiple_of(GRAIN);
+            if cfg!(target_family = "wasm") || size_of::<T>() == 1 {
+                // Gathered in registers, these would gain nothing, and a browser would copy them by a call.
+                piece.extend_by(places[..padded].iter().map(|place| cast(place.of(self.elements))));
+                continue;
+            }
             let parts = len.max(STRIDE).div_ceil(PART);
             for places in &places.as_chunks::<PART>().0[..parts] {
                 let mut part = [T::zeroed(); PART];
                 for at in (0..PART).step_by(width) {
-                    let mut inputs = [T::zeroed(); SIDE_BY_SIDE];
+                    let mut inputs = [T::Plain::zeroed(); SIDE_BY_SIDE];
                     for (lane, input) in inputs.iter_mut().enumerate().take(width) {
                         *input = places[at + lane].of(self.elements);
                     }
@@ -222,15 +234,15 @@ impl<T: Element> Vectorized for Deal<'_, T> {
                 }
                 piece.extend(&part);
             }
-            piece.retract(parts * PART - len.next_multiple_of(GRAIN));
+            piece.retract(parts * PART - padded);
         }
     }
 }
 
 /// For each block, and each number with at most three bits set, outputs the sum of the inputs whose numbers have
 /// those bits: the inner products with the monomials of degree three or less.
-struct ReedMuller<'a, T> {
-    piece: &'a [T; PIECE_ROOM],
+struct ReedMuller<'a, T: Element> {
+    piece: &'a [T::Plain; PIECE_ROOM],
     /// Where the piece has each input.
     turns: &'a [Turn],
     /// The next piece, which comes from memory meanwhile.
@@ -245,7 +257,7 @@ impl<T: Element> Vectorized for ReedMuller<'_, T> {
     #[inline(always)]
     fn run<L: Lanes>(self) {
         let width = size_of::<T::Word<L>>() / size_of::<T>();
-        let zero = T::join::<L>([T::zeroed(); SIDE_BY_SIDE]);
+        let zero = T::join::<L>([T::Plain::zeroed(); SIDE_BY_SIDE]);
         let mut halfway = [[zero; 8]; 16];
         let spans =
             self.turns.as_chunks::<SPAN>().0.iter().zip(self.outputs.as_chunks_mut::<{ SPAN / 2 }>().0);
@@ -261,7 +273,7 @@ impl<T: Element> Vectorized for ReedMuller<'_, T> {
                     }
                     let mut sums = [zero; 8];
                     for (low, sum) in sums.iter_mut().enumerate() {
-                        let mut inputs = [T::zeroed(); SIDE_BY_SIDE];
+                        let mut inputs = [T::Plain::zeroed(); SIDE_BY_SIDE];
                         for (lane, input) in inputs.iter_mut().enumerate().take(width) {
                             *input = turns[first + SIDE_BY_SIDE * low + at + lane].of(self.piece);
                         }
