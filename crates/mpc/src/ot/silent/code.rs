@@ -11,7 +11,7 @@ use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
 use wide::u64x2;
 
 use super::aligned::{Aligned, LINE};
-use super::shuffle::{GRAIN, LEAD, PIECE, PIECE_ROOM, PIECES, ROUTES, Route, STRIDE, Turn, WINDOW};
+use super::shuffle::{GRAIN, LEAD, PADDED, PIECE, PIECE_ROOM, PIECES, ROUTES, Route, STRIDE, Turn, WINDOW};
 use super::{BATCH, LEAVES, TREES};
 
 /// The length of the Reed-Muller code.
@@ -77,38 +77,30 @@ pub(super) struct Encoder<T: Element> {
     /// The number of the first of the `pieces`. Only those are made that have wanted outputs.
     first: usize,
     pieces: Vec<Aligned<T>>,
-    hints: Hints,
 }
 
 impl<T: Element> Encoder<T> {
     /// An encoder for at least these outputs.
     pub fn new(wanted: Range<usize>) -> Self {
         let numbers = 2 * (wanted.start / RUN)..(2 * wanted.end.div_ceil(RUN)).min(PIECES);
-        let pieces: Vec<_> = numbers.clone().map(|_| Aligned::with_capacity(PIECE_ROOM)).collect();
-        let starts = pieces.iter().map(|piece: &Aligned<T>| piece.as_ptr().cast()).collect();
-        let hints = Hints { starts, offset: 0, route: std::ptr::null(), steps: 0 };
-        Self { elements: Aligned::new(WINDOW), absorbed: 0, first: numbers.start, pieces, hints }
+        let pieces = numbers.clone().map(|_| Aligned::with_capacity(PIECE_ROOM)).collect();
+        Self { elements: Aligned::new(WINDOW), absorbed: 0, first: numbers.start, pieces }
     }
 
-    /// Has `grow` add the leaves of the next tree to their places. It may take steps of the [`Hints`] meanwhile.
-    pub fn absorb(&mut self, grow: impl FnOnce(&mut [T], &mut Hints)) {
-        let route = &ROUTES.trees[self.absorbed];
+    /// Has `grow` add the leaves of the next tree to their places.
+    pub fn absorb(&mut self, grow: impl FnOnce(&mut [T])) {
+        let tree = self.absorbed;
         self.absorbed += 1;
-        // The padded share of a tree, and as many shares ahead as a piece may be fuller than the average.
-        let ahead =
-            (self.absorbed + 4).saturating_sub(LEAD) * (PIECE + 256 * (GRAIN - 1) / 2) / (TREES - LEAD);
-        self.hints.start(ahead * size_of::<T>(), std::ptr::from_ref(route).wrapping_add(1));
-
         let elements =
             cast_slice_mut::<T, T::Plain>(&mut self.elements).first_chunk_mut().expect("it has room");
         widened(
             #[inline(always)]
-            || accumulate(route, elements, &mut self.hints),
+            || accumulate(&ROUTES.trees[tree], elements),
         );
-        grow(&mut self.elements[..LEAVES], &mut self.hints);
-        if self.absorbed > LEAD {
+        grow(&mut self.elements[..LEAVES]);
+        if tree >= LEAD {
             let elements = cast_slice(&self.elements).first_chunk().expect("it has room");
-            vectorized(Deal { route, elements, first: self.first, pieces: &mut self.pieces });
+            vectorized(Deal { tree, elements, first: self.first, pieces: &mut self.pieces });
         }
     }
 
@@ -153,54 +145,25 @@ impl<T: Element> Encoder<T> {
     }
 }
 
-/// Replaces each element with the running sum up to it.
+/// Replaces each element with the running sum up to it. The next tree's route comes from memory meanwhile.
 #[inline(always)]
-fn accumulate<S: Pod + BitXorAssign>(route: &Route, elements: &mut [S; WINDOW], hints: &mut Hints) {
+fn accumulate<S: Pod + BitXorAssign>(route: &Route, elements: &mut [S; WINDOW]) {
+    const PART: usize = 32;
+    const LINES: usize = size_of::<Route>().div_ceil(LINE * LEAVES / PART);
+    let next = std::ptr::from_ref(route).wrapping_add(1);
     let mut sum = S::zeroed();
-    for places in route.places.as_chunks::<256>().0 {
-        hints.step();
-        for places in places.as_chunks::<16>().0 {
-            for &place in places {
-                sum ^= place.of(elements);
-                place.set(elements, sum);
-            }
+    for (number, places) in route.places.as_chunks::<PART>().0.iter().enumerate() {
+        prefetch_lines(next.wrapping_byte_add(number * size_of::<Route>() * PART / LEAVES), LINES);
+        for &place in places {
+            sum ^= place.of(elements);
+            place.set(elements, sum);
         }
-    }
-}
-
-/// Brings from memory what later trees will read and write. Memory gives a core only so many lines at a time, so the
-/// steps should be far apart. No result depends on them.
-pub(super) struct Hints {
-    /// Of each piece.
-    starts: Vec<*const u8>,
-    /// In bytes, within each piece.
-    offset: usize,
-    route: *const Route,
-    steps: usize,
-}
-
-impl Hints {
-    fn start(&mut self, offset: usize, route: *const Route) {
-        (self.offset, self.route, self.steps) = (offset, route, 0);
-    }
-
-    /// Fetches a tree's share of one piece, and a part of the next tree's route. A tree should take [`PIECES`] steps.
-    #[inline(always)]
-    pub fn step(&mut self) {
-        if cfg!(target_family = "wasm") {
-            return;
-        }
-        if let Some(start) = self.starts.get(self.steps) {
-            prefetch_lines(start.wrapping_add(self.offset), 8);
-        }
-        prefetch_lines(self.route.wrapping_byte_add(2 * LINE * self.steps), 2);
-        self.steps += 1;
     }
 }
 
 /// Appends a tree's elements to their pieces.
 struct Deal<'a, T: Element> {
-    route: &'a Route,
+    tree: usize,
     elements: &'a [T::Plain; WINDOW],
     first: usize,
     pieces: &'a mut [Aligned<T>],
@@ -214,8 +177,15 @@ impl<T: Element> Vectorized for Deal<'_, T> {
         /// In short parts, the copy is done in registers.
         const PART: usize = STRIDE / 3;
         let width = size_of::<T::Word<L>>() / size_of::<T>();
+        let route = &ROUTES.trees[self.tree];
+        // Room is fetched on a fixed schedule, so many shares ahead as a piece may be fuller than the average.
+        let ahead = (self.tree - LEAD + 4) * PADDED / (TREES - LEAD);
         for (number, piece) in (self.first..).zip(self.pieces) {
-            let (len, places) = self.route.share(number);
+            prefetch_lines(
+                piece.as_ptr().wrapping_add(ahead),
+                (PADDED * size_of::<T>()).div_ceil((TREES - LEAD) * LINE),
+            );
+            let (len, places) = route.share(number);
             let padded = len.next_multiple_of(GRAIN);
             if cfg!(target_family = "wasm") || size_of::<T>() == 1 {
                 // Gathered in registers, these would gain nothing, and a browser would copy them by a call.
@@ -266,7 +236,7 @@ impl<T: Element> Vectorized for ReedMuller<'_, T> {
                 for (high, eight) in halfway.iter_mut().enumerate() {
                     let first = 8 * SIDE_BY_SIDE * high;
                     if at == 0 {
-                        let padded = (SPAN * span + first) * PIECE_ROOM / PIECE;
+                        let padded = (SPAN * span + first) * PADDED / PIECE;
                         let lines = (8 * SIDE_BY_SIDE * size_of::<T>()) / LINE + 1;
                         prefetch_lines(self.later.wrapping_add(padded), lines);
                         prefetch_lines(turns.as_ptr().wrapping_add(4 * SPAN + first), 1);
@@ -349,7 +319,7 @@ mod tests {
         let noise = prg.blocks(TREES * LEAVES);
         let mut encoder = Encoder::new(0..BATCH);
         for noise in noise.chunks(LEAVES) {
-            encoder.absorb(|elements, _| xor_into(elements, noise));
+            encoder.absorb(|elements| xor_into(elements, noise));
         }
         let mut outputs = Vec::new();
         encoder.finish(|_, run| outputs.extend_from_slice(run));

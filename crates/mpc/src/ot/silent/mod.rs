@@ -124,7 +124,7 @@ fn encode(
 
 /// Each tree is encoded as it grows, while it is in the nearest cache.
 fn absorb(grove: &mut Grove<'_>, encoder: &mut Encoder<Gf128>) {
-    (0..GROUP).for_each(|tree| encoder.absorb(|elements, hints| grove.add_leaves(tree, elements, hints)));
+    (0..GROUP).for_each(|tree| encoder.absorb(|elements| grove.add_leaves(tree, elements)));
 }
 
 /// A group's base MACs or keys: a row for its first level, and one for each of the others.
@@ -332,7 +332,7 @@ pub fn bits(base_bits: &[u8]) -> Secret<u8> {
         let mut encoder = Encoder::<u8>::new(0..BATCH);
         for tree in 0..TREES {
             let planes = punctures[tree / GROUP..].iter().step_by(GROUPS);
-            encoder.absorb(|noise, _| mark(noise, planes.map(|punctures| punctures[tree % GROUP])));
+            encoder.absorb(|noise| mark(noise, planes.map(|punctures| punctures[tree % GROUP])));
         }
         encoder.finish(|first, planes| {
             for (plane, bits) in bits.chunks_mut(BATCH / 8).enumerate() {

@@ -21,6 +21,8 @@ pub(super) const PIECE: usize = 7680;
 pub(super) const PIECES: usize = LENGTH.div_ceil(PIECE);
 /// Each tree's elements in a piece are padded to a multiple of this, so that blocks are dealt in whole lines.
 pub(super) const GRAIN: usize = 4;
+/// The usual length of a piece with that padding.
+pub(super) const PADDED: usize = PIECE + (TREES - LEAD) * (GRAIN - 1) / 2;
 /// Elements that are dealt to a piece when fewer join it, as nearly always. A fixed length needs no jumps.
 pub(super) const STRIDE: usize = 36;
 /// Room for a piece with its padding, and for every other [`Turn`] that 16 bits can spell, so that none needs a test.

@@ -9,7 +9,6 @@ use std::hint::black_box;
 use blindnotary_crypto::{Ccr, Gf128, Lanes, Row, Vectorized, vectorized, wipe_slice, xor_into};
 
 use super::check::LevelSums;
-use super::code::Hints;
 use super::{DEPTH, GROUP, LEAVES};
 
 /// The levels that a group's trees grow side by side on their way to the encoder. Then one tree alone has enough nodes
@@ -120,7 +119,7 @@ impl<'a> Grove<'a> {
 
     /// Adds one tree's leaves to `elements`, once the group has [sprouted](Self::sprout) or has been surveyed in a
     /// [`WHOLE_ROOM`].
-    pub fn add_leaves(&mut self, tree: usize, elements: &mut [Gf128], hints: &mut Hints) {
+    pub fn add_leaves(&mut self, tree: usize, elements: &mut [Gf128]) {
         let (grown, spare) = self.nodes.split_at_mut(1 << self.depth);
         if self.depth == DEPTH {
             return elements.iter_mut().zip(grown).for_each(|(element, row)| *element ^= row[tree]);
@@ -131,7 +130,6 @@ impl<'a> Grove<'a> {
             nodes: spare,
             repairs: self.punctures.map(|punctures| (punctures[tree], &self.levels, tree)),
             elements: elements.as_chunks_mut().0,
-            hints,
         });
     }
 }
@@ -242,7 +240,6 @@ struct OneTree<'a> {
     /// A holder's puncture, and the column of its repairs.
     repairs: Option<(u16, &'a Levels, usize)>,
     elements: &'a mut [Row],
-    hints: &'a mut Hints,
 }
 
 impl Vectorized for OneTree<'_> {
@@ -295,9 +292,6 @@ impl Vectorized for OneTree<'_> {
                             add(&mut low[number][at..], L::load(&left[at..]) ^ L::load(&hashes[at..]));
                             add(&mut high[number][at..], L::load(&hashes[at..]));
                         });
-                    }
-                    if number % 2 == 0 {
-                        self.hints.step();
                     }
                 },
             );
