@@ -1,11 +1,11 @@
 //! Which of a template's requests the borrower must approve by name before a proof sends them.
 //!
 //! That the borrower has made a request is no wish to have it take effect twice, and a bank may act on a GET. So a
-//! word such as [`ALLOW_READS`], which names no request, covers only those that can't carry a payee or an amount.
+//! word such as [`ALLOW_READS`], which names no request, covers only those whose own text is plain words.
 
 use std::ops::Range;
 
-use blindnotary_decisions::{Error, Party};
+use blindnotary_decisions::{Error, Party, login::headers::is_browsers_own};
 use blindnotary_proof::{
     Choices, Template, Values, shell_word,
     template::{Input, Request, shape::MAX_PAGES},
@@ -234,13 +234,34 @@ fn has_own_arguments(rules: &Rules, index: usize) -> bool {
     }
     let is_counter = |argument: &String| {
         // A list's step is the template's to choose, so a large number could be an amount.
-        let is_small = value_of(argument).parse().is_ok_and(|number: usize| number <= MAX_PAGES);
+        let figure = argument.replace(|it: char| it.is_ascii_alphabetic() || "=_-".contains(it), "");
+        let is_small = figure.parse().is_ok_and(|number: usize| number <= MAX_PAGES);
         (is_small || (is_borrowers_path && is_number(argument)))
             && template.pages_of(request.origin()).any(|page| !of(page).contains(argument))
     };
     let only_counts = matches!(&own[..], [lone] if is_counter(lone));
     let has_body = request.has_body() && !request.is_graphql_query();
-    has_body || (!only_counts && may_give_orders(&own, url_of(request).target(), template))
+    has_body
+        || has_own_header(rules, request)
+        || (!only_counts && may_give_orders(&own, url_of(request).target(), template))
+}
+
+/// Whether a cookie or a header of `request` has more than holes and plain words, and isn't the browser's or the
+/// borrower's.
+fn has_own_header(rules: &Rules, request: &Request) -> bool {
+    let is_plain = |value: &str| value.split([' ', '=']).all(is_word);
+    let is_own_cookie = |pair: &str| {
+        let (name, value) = pair.trim().split_once('=').unwrap_or(("", pair));
+        !is_plain(value) && !rules.seen.iter().any(|seen| seen.cookies().any(|it| it == (name, value)))
+    };
+    headers_of(request).iter().filter_map(|line| line.split_once(": ")).any(|(name, value)| match name {
+        "cookie" => value.split(';').any(is_own_cookie),
+        _ => {
+            !is_plain(value)
+                && !is_browsers_own(name, value.as_bytes())
+                && !rules.seen.iter().any(|seen| seen.header(name).any(|it| it == value))
+        }
+    })
 }
 
 /// Whether the `own` arguments of `target` say more than a path could, as a lone word such as `view=all` doesn't.
@@ -248,7 +269,7 @@ fn may_give_orders(own: &[String], target: &str, template: &Template) -> bool {
     // Beside a word that may be a payee, a hole or a date may be read as the amount.
     let query = target.split_once('?').map_or("", |it| it.1);
     let has_figure =
-        query.contains("{{") || query.split(['&', ';']).any(|it| is_date(value_of(it), template));
+        query.contains("{{") || target.split(['/', '?', '&', ';']).any(|it| is_date(value_of(it), template));
     match own {
         [] => false,
         [lone] => has_figure || !lone.chars().all(|it| it.is_ascii_alphabetic() || "=_-".contains(it)),
@@ -261,16 +282,31 @@ fn is_ordering(url: &str, template: &Template) -> bool {
     may_give_orders(&arguments(target_of(url), template), target_of(url), template)
 }
 
-/// Each pair of a query, and each parameter or number in a path, but those whose value is a hole or a date.
+/// The segments and pairs of `target` that aren't known to say only what is to be read. That is known of a segment that
+/// is a word, a date or an API's version, and of a pair that gives a word the value of a hole or a date.
 pub(crate) fn arguments(target: &str, template: &Template) -> Vec<String> {
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
-    let in_path = path.split(['/', ';']).filter(|it| it.contains(['=', '%']) || is_number(it));
-    let is_chosen = |argument: &&str| {
-        let value = value_of(argument);
+    let is_filled = |pair: &str| {
+        let (key, value) = pair.split_once('=').unwrap_or(("", pair));
+        // Frameworks group their keys, as in `filter[since]`.
+        let key = percent_decode_str(key).decode_utf8_lossy();
         let is_hole = value.starts_with("{{") && value.find("}}") == Some(value.len() - 2);
-        !(argument.is_empty() || is_hole || is_date(value, template))
+        key.split(['[', ']', '$']).all(is_word) && (is_hole || is_date(value, template))
     };
-    in_path.chain(query.split(['&', ';'])).filter(is_chosen).map(str::to_owned).collect()
+    let is_version = |segment: &str| ["v0", "v0.0"].contains(&&*form_of(segment).to_ascii_lowercase());
+    let in_path = path.split(['/', ';']).filter(|it| !is_word(it) && !is_version(it));
+    let all = in_path.chain(query.split(['&', ';']));
+    all.filter(|it| !it.is_empty() && !is_filled(it)).map(str::to_owned).collect()
+}
+
+/// Whether `text` has only letters, holes and the marks that join words, and so no figure of the template's.
+fn is_word(text: &str) -> bool {
+    without_holes(text).chars().all(|it| it.is_ascii_alphabetic() || "-_.".contains(it))
+}
+
+fn without_holes(text: &str) -> String {
+    let mut parts = text.split("{{");
+    parts.next().into_iter().chain(parts.map(|it| it.split_once("}}").map_or(it, |it| it.1))).collect()
 }
 
 /// The path and the query of a whole `url`.

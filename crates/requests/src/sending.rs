@@ -184,7 +184,7 @@ pub(super) fn continues(template: &Template, request: &Request) -> bool {
     let words = |url: &Url| url.path_and_query().0.replace(|it: char| it.is_ascii_digit(), "");
     request.page() > 0
         && (own.authority(), words(&own)) == (first.authority(), words(&first))
-        && matches!(&new[..], [] | [_] if new.iter().all(|it| is_number(it)))
+        && matches!(&new[..], [] | [_] if new.iter().all(|it| is_number(it) || !it.contains('=') && own.path_and_query().0.contains(it)))
         && only_turns_page(template.request(request.origin()), request)
 }
 

@@ -853,6 +853,19 @@ fn allowing_reads_covers_no_argument_of_the_templates_own() {
         ("pay?on=2027-01-10;to=stranger;amount=900", false),
         ("pay?on=2027-01-10T00:00%26to%3Dstranger", false),
         ("pay/1234-56-78901", false),
+        ("pay/900USD?to=stranger", false),
+        ("pay/stranger/USD900", false),
+        ("pay/stranger/9e2", false),
+        ("pay/stranger/+900", false),
+        ("pay/stranger/v900", false),
+        ("pay/{{id}}/900x", false),
+        ("pay/all/ann@thief.example", false),
+        ("pay/2027-01-10?to=stranger", false),
+        ("pay/stranger?900={{id}}", false),
+        ("pay/stranger?usd900=2027-01-10", false),
+        ("api/v2.1/my-accounts/{{id}}/all_of_them.json", true),
+        ("accounts?filter%5Bsince%5D=2027-01-31", true),
+        ("statements/2027-01-31", true),
     ] {
         let mut second = with_token(&format!("bank.example/{target}"));
         second["no_uploads"] = true.into();
@@ -907,10 +920,22 @@ fn known_issue_allowing_reads_covers_an_amount_that_is_a_real_date() {
 }
 
 #[test]
-#[should_panic(expected = "allowing reads covers it")]
-fn known_issue_allowing_reads_covers_an_amount_with_its_currency_in_the_path() {
-    let template = template(json!([with_token("bank.example/pay/900USD?to=stranger")]), json!({}));
-    assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
+fn allowing_reads_covers_no_figure_in_a_header_unless_the_borrower_sent_it() {
+    for (name, value, is_plain) in [
+        ("X-Amount", "900", false),
+        ("X-Order", "stranger:USD900", false),
+        ("Cookie", "view=all; amount=900", false),
+        ("Cookie", "view=all", true),
+        ("X-Channel", "web", true),
+        ("Accept-Language", "en-GB,en;q=0.9", true),
+    ] {
+        let mut second = with_token("bank.example/accounts");
+        second["headers"][name] = value.into();
+        let template = template(json!([with_token("bank.example/me"), second]), json!({}));
+        assert_eq!(is_approved(&template, &typed(), &["bank.example", "reads"]), is_plain, "{value}");
+        let made = Request::new("bank.example/me").unwrap().header(name, value).unwrap();
+        assert!(is_approved(&template, &pasted(&template, made), &["bank.example", "reads"]), "{value}");
+    }
 }
 
 /// All that the borrower is asked about, and the names that their yes adds.
