@@ -12,6 +12,7 @@ mod name;
 mod reworded;
 mod spots;
 mod standing;
+mod titles;
 
 use std::collections::BTreeSet;
 

@@ -29,7 +29,7 @@ impl Judged<'_> {
         !(self.spot.is_in_list
             || self.has_lookalike
             || self.has_second_figure()
-            || self.is_among_titles()
+            || self.may_move_titles()
             || self.may_move_label()
             || self.edit.change.markup().contains(MASK)
             || takes_all && (self.may_hide_row() || self.may_label_unread()))

@@ -80,16 +80,35 @@ fn a_neighbour_that_a_field_could_read_is_amendable_under_no_alignment() {
 }
 
 #[test]
-#[should_panic(expected = "an amendment can swap the columns")]
-fn known_issue_an_amendment_moves_titles_that_a_text_parts_from_their_rows() {
-    let layout = |titles: &str, rows: &str| {
-        format!("<table><tr><th>Name</th>{titles}</tr></table><p>Your accounts</p><table>{rows}</table>")
+fn no_amendment_moves_titles_wherever_they_stand_and_whatever_their_markup() {
+    let table =
+        "<table>{rows accounts}<tr><td>{text}</td><td>{funds}</td><td>{like funds}</td></tr>{end}</table>";
+    let shown = "<table><tr><td>Roof</td><td>$9,000.00</td><td>$12.00</td></tr></table>";
+    for titles in [
+        "<table><tr><th>Name</th><th>ONE</th><th>TWO</th></tr></table>",
+        "<div><b>ONE</b><i>TWO</i></div>",
+        "<p>Name, ONE and TWO</p>",
+        "<div><img alt=\"ONE\"><img alt=\"TWO\"></div>",
+        "<header><h4>ONE</h4></header><section><h5>TWO</h5></section>",
+    ] {
+        for layout in ["TITLES<h2>Your accounts</h2>ROWS", "ROWS<h2>Key</h2>TITLES"] {
+            let filled = |[one, two]: [&str; 2], rows: &str| {
+                let titles = titles.replace("ONE", one).replace("TWO", two);
+                format!("<nav>Help</nav>{}", layout.replace("TITLES", &titles).replace("ROWS", rows))
+            };
+            let outline = filled(["Balance", "Limit"], table);
+            for moved in [["Limit", "Balance"], ["Line", "Funds"]] {
+                assert!(!is_amendable(&outline, one(), &filled(moved, shown)), "{layout} {titles}");
+            }
+            let honest = filled(["Balance", "Limit"], shown);
+            assert!(is_amendable(&outline, one(), &honest.replace("Help", "Contact")));
+            assert!(is_amendable(&outline, one(), &format!("<blockquote>Closed today</blockquote>{honest}")));
+        }
+    }
+    let titled = |table: &str| {
+        table.replace("<table>", "<p>Hello</p><table><tr><th>Name</th><th>Balance</th><th>Limit</th></tr>")
     };
-    let rows = "{rows accounts}<tr><td>{text}</td><td>{funds}</td><td>{like funds}</td></tr>{end}";
-    let outline = layout("<th>Balance</th><th>Limit</th>", rows);
-    let page =
-        layout("<th>Limit</th><th>Balance</th>", "<tr><td>Roof</td><td>$9,000.00</td><td>$12.00</td></tr>");
-    assert!(!is_amendable(&outline, one(), &page), "an amendment can swap the columns");
+    assert!(is_amendable(&titled(table), one(), &titled(shown).replace("Hello", "Welcome")));
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# An amendment swapped titles that a text parted from their rows
+
+**Found by** a model that tested amendments.
+
+**How it showed.** The titles stood in their own table, above a paragraph and then the rows. The bank swapped Balance and Limit, the author accepted both true changes, and a limit passed for the balance.
+
+**Cause.** Only the like elements around the last text before the rows counted as titles.
+
+**Fix.** Beside a row with two figures, any edit counts as one of the titles unless it is [known to be something else](../../docs/spec/amendments.md#titles). Beside a row with one, so does any edit in a run of like elements, wherever that stands.
+
+**Cost.** If such rows have no titles in their own table, a reworded paragraph of the page's content needs a new template. We didn't measure the share of changes that this takes.
+
+**Test.** `no_amendment_moves_titles_wherever_they_stand_and_whatever_their_markup`.
+
+**What remains.** Titles in a `nav`, `aside`, `footer` or `h1`, or outside the rows' `main`, can still be moved. So can titles of unlike markup, if the author made the other amount a `{text}`.
