@@ -7,20 +7,30 @@ use layouts::{Effort, Outcome};
 const BANKS: u64 = 60;
 const THREADS: usize = 6;
 
-fn run(seed: u64) -> Outcome {
+fn run(seed: u64, subtle: bool) -> Outcome {
     let folder = tempfile::tempdir().unwrap();
     let outcome = layouts::run(
         Path::new(env!("CARGO_BIN_EXE_blindnotary")),
         seed,
         folder.path(),
-        Effort { samples: 10, honest: 4, insertions: 40 },
+        Effort { samples: 10, honest: 4, insertions: 40, subtle },
     );
     outcome.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
 }
 
 #[test]
 fn no_verdict_is_false_and_most_honest_borrowers_can_prove() {
-    let share = |first: u64| Vec::from_iter((first..BANKS).step_by(THREADS).map(|seed| (seed, run(seed))));
+    judge_banks(false);
+}
+
+#[test]
+fn subtle_pages_give_no_false_verdict_and_most_of_their_honest_borrowers_can_prove() {
+    judge_banks(true);
+}
+
+fn judge_banks(subtle: bool) {
+    let share =
+        |first: u64| Vec::from_iter((first..BANKS).step_by(THREADS).map(|seed| (seed, run(seed, subtle))));
     let outcomes = thread::scope(|scope| {
         let threads = Vec::from_iter((0..THREADS as u64).map(|first| scope.spawn(move || share(first))));
         Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))

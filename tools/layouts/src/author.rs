@@ -375,6 +375,8 @@ impl<'a> Author<'a> {
             // A page has every section, however many that is.
             Some("later" | "fixed" | "cursor") => true,
             Some("empty") => true,
+            // JSON has each section under a key or in a group.
+            Some("headings") => layout.format.is_json(),
             Some("missing") => !layout.keeps_empty_sections,
             Some("texts") => rows.iter().all(|row| self.samples.iter().all(|it| !row.contains(it.name))),
             Some("unread") => rows.iter().all(|row| {

@@ -127,14 +127,17 @@ impl Customer {
         }
         samples.extend(SAMPLES[3..].iter().map(|&name| Self { name, ..Self::borrower(dice, layout) }));
         samples.truncate(count);
-        // A limit needs a list that fills a page, which shows where the bank cuts it.
+        samples
+    }
+
+    /// Under a limit, gives the last of the `samples` a list that fills a page, which shows where the bank cuts it.
+    pub fn fill_a_page(samples: &mut [Self], dice: &mut Dice, layout: &Layout) {
         if let ([_, _, _, .., last], Claim::Debts, Paging::Cut | Paging::Count) =
-            (&mut samples[..], layout.claim, layout.paging)
+            (samples, layout.claim, layout.paging)
         {
             let debts = (0..2 * layout.page_size()).map(|it| Entry::plain(dice, 2 + it % 2));
             last.entries.extend(debts);
         }
-        samples
     }
 
     /// A customer whom the author never saw. Rows that don't count are often large, and others often near the bound.

@@ -152,7 +152,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn new(dice: &mut Dice) -> Self {
+    pub fn new(dice: &mut Dice, is_subtle: bool) -> Self {
         use Format::*;
         let claim = dice.pick(&[Claim::Funds, Claim::Funds, Claim::Debts, Claim::Debts, Claim::Income]);
         let format = dice.pick(&[
@@ -213,7 +213,9 @@ impl Layout {
             has_aside: dice.one_in(3),
             idiom: dice.within(0..60) as usize,
         };
-        layout.add_subtleties(&mut Dice::new(dice.within(0..i64::MAX) as u64));
+        if is_subtle {
+            layout.add_subtleties(&mut Dice::new(dice.within(0..i64::MAX) as u64));
+        }
         layout.columns = layout.choose_columns(dice);
         layout
     }

@@ -37,6 +37,9 @@ pub struct Effort {
     /// How many elements or words to insert, one at a time, into the first valid borrower's page
     #[arg(long, default_value_t = 40)]
     pub insertions: usize,
+    /// Also make pages on which only a code, a drawing or a note tells what a row is, and samples with a list that fills a page. A seed then gives another bank
+    #[arg(long)]
+    pub subtle: bool,
 }
 
 /// What came of one bank.
@@ -83,8 +86,11 @@ pub struct FalseVerdict {
 /// It must be of the same build, whose compiled readers judge the pages too.
 pub fn run(program: &Path, seed: u64, folder: &Path, effort: Effort) -> Result<Outcome> {
     let dice = &mut Dice::new(seed);
-    let layout = &Layout::new(dice);
-    let samples = Customer::samples(dice, layout, effort.samples.into());
+    let layout = &Layout::new(dice, effort.subtle);
+    let mut samples = Customer::samples(dice, layout, effort.samples.into());
+    if effort.subtle {
+        Customer::fill_a_page(&mut samples, dice, layout);
+    }
     let mut borrowers: Vec<Customer> = Vec::new();
     while borrowers.iter().filter(|it| it.meets(layout)).count() < effort.honest {
         borrowers.push(Customer::borrower(dice, layout));
