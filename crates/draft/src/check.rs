@@ -110,15 +110,22 @@ impl<'a> Samples<'a> {
         self.shape.without_tests().offers(0, &self.pages[customer])
     }
 
-    fn check_refused(
-        &self,
-        interview: &Interview,
-        Spoil { field, change, range, text }: &Spoil,
-    ) -> Result<()> {
+    /// The first customer's page, with this change.
+    fn spoiled(&self, Spoil { range, text, .. }: &Spoil) -> Vec<u8> {
         let mut body = self.pages[0].body.to_vec();
         body.splice(range.clone(), text.bytes());
+        body
+    }
+
+    /// How many values the first customer's page would offer for `field`, with this change.
+    pub fn count_offers(&self, spoil: &Spoil, field: &str) -> usize {
+        self.offers_of(0, &self.spoiled(spoil)).iter().filter(|offer| offer.field == field).count()
+    }
+
+    fn check_refused(&self, interview: &Interview, spoil: &Spoil) -> Result<()> {
+        let (Spoil { field, change, .. }, body) = (spoil, self.spoiled(spoil));
         let before = self.offered(0, field).count();
-        let after = self.offers_of(0, &body).iter().filter(|offer| offer.field == *field).count();
+        let after = self.count_offers(spoil, field);
         let is_met = || self.shape.pick(&[vec![Page { body: &body[..], ..self.pages[0] }]]).is_ok();
         Err(match change {
             Change::Pointed if after >= before => unread(field),

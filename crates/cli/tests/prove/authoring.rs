@@ -202,7 +202,7 @@ fn a_draft_follows_a_cursor_and_leaves_a_bound_to_the_lender() {
     let [own, other] =
         [&stage.login, &harbor::Login::of("bob")].map(|it| format!("--var=token={}", it.token));
     let allow = "--allow harbor.test --allow reads";
-    let fields = "--id tx=t0009 --id next=row+/20 --word kind=SALARY --amount pay=2500.00 --set pay.sum_at_least={{least}} --free rows.positions,pay.moved";
+    let fields = "--id tx=t0009 --id next=row+/20 --word kind=SALARY --amount pay=2500.00 --set pay.sum_at_least={{least}} --free rows.positions,pay.moved,pay.headings";
     let link = format!("--id owner={} --link owner --set owner.pattern=c-[0-9]+", stage.login.customer);
     stage
         .author(

@@ -19,6 +19,8 @@ use crate::{
 pub struct Skeleton {
     /// The first customer's JSON, and where their page has it.
     pub root: (Node, Range<usize>),
+    /// The other customers' JSON.
+    pub others: Vec<Node>,
     /// Each field, with the steps that lead to it.
     pub fields: Vec<(Pointer, Vec<usize>)>,
     /// A list comes after those inside it.
@@ -60,7 +62,7 @@ impl Skeleton {
         self.fields.iter().max_by_key(|(_, other)| shared(other)).expect("a skeleton has a field")
     }
 
-    fn lists_around(&self, path: &[usize]) -> impl Iterator<Item = &List> {
+    pub(super) fn lists_around(&self, path: &[usize]) -> impl Iterator<Item = &List> {
         self.lists.iter().filter(move |list| path.starts_with(&list.path))
     }
 
@@ -101,7 +103,7 @@ impl Skeleton {
         Ok(())
     }
 
-    fn spoil(&self, path: &[usize], change: Change, edit: impl FnOnce(&mut Node)) -> Spoil {
+    pub(super) fn spoil(&self, path: &[usize], change: Change, edit: impl FnOnce(&mut Node)) -> Spoil {
         let (mut root, span) = self.root.clone();
         edit(root.at_mut(path));
         // A script can't have a tag in its JSON.
@@ -125,7 +127,8 @@ impl Meant for Skeleton {
                 None => {}
             }
         }
-        self.review_totals(interview, samples)
+        self.review_totals(interview, samples)?;
+        self.review_headings(interview, samples)
     }
 
     fn spoils(&self) -> Vec<Spoil> {

@@ -1,6 +1,7 @@
 //! Drafting the skeleton of JSON: every key of each field's object, and of the objects above it.
 
 pub mod closing;
+mod headings;
 pub mod meant;
 pub mod tree;
 
@@ -19,7 +20,6 @@ use crate::{
     ids,
     interview::{Decision, Interview, shortened},
     lists::take_of,
-    outline::may_have_amount,
     pointer::locate,
     spelling::{self, Written},
 };
@@ -83,7 +83,13 @@ fn skeleton(
     if fields.is_empty() {
         return Err(Error("point at a value of the JSON that has the cursor".to_owned()));
     }
-    let meant = Skeleton { root: (roots[0].clone(), span), fields, lists: Vec::new(), held: Vec::new() };
+    let meant = Skeleton {
+        root: (roots[0].clone(), span),
+        others: roots[1..].iter().map(|&it| it.clone()).collect(),
+        fields,
+        lists: Vec::new(),
+        held: Vec::new(),
+    };
     let mut drafter = Drafter {
         interview,
         lists: Map::new(),
@@ -273,7 +279,6 @@ impl Drafter<'_, '_> {
 
     /// The row that stands for all of a list's, under `key`.
     fn rows(&mut self, place: &Place, key: &str, position: usize, marks: &[Mark]) -> Result<Value> {
-        self.review_headings(place, position, marks)?;
         let mut rows = place.step("", (key, Some(position)), Node::children);
         rows.nodes[0].swap(0, position);
         let own = rows.own();
@@ -339,36 +344,6 @@ impl Drafter<'_, '_> {
             "several amounts of one outer row, as with the payments into an account".to_owned(),
         ];
         Ok(self.interview.choose(format!("{sum}.adds"), text, options)? != Some(1))
-    }
-
-    /// Asks about items that lack the amount and stand before a row. A row can't say which heading it is under.
-    fn review_headings(&mut self, place: &Place, position: usize, marks: &[Mark]) -> Result<()> {
-        let Some((field, path)) = under(marks, position).into_iter().find(|it| it.0.kind == Kind::Amount)
-        else {
-            return Ok(());
-        };
-        let Some((key, _)) = path.first().and_then(|&it| place.own().children()[position].members().get(it))
-        else {
-            return Ok(());
-        };
-        let is_blank = |it: &Node| it.text().is_some_and(|it| !may_have_amount(it));
-        let is_heading = |item: &&Node| item.get(key).is_none() || item.children().into_iter().all(is_blank);
-        let mut headings = Vec::new();
-        for items in place.nodes.iter().flatten().map(|list| list.children()) {
-            let last = items.iter().rposition(|it| !is_heading(it)).unwrap_or(0);
-            headings.extend(items[..last].iter().copied().filter(is_heading).map(Node::to_string));
-        }
-        if headings.is_empty() {
-            return Ok(());
-        }
-        self.interview.doubt(
-            Beside::of_rows(format!("{}.headings", field.name), field.text.clone(), headings),
-            &format!(
-                "the items without {} go unread, so if one is a heading, the rows under it still count",
-                field.name
-            ),
-            "use a page on which each row says its own kind",
-        )
     }
 
     fn has_total(&self) -> bool {

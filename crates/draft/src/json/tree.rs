@@ -97,6 +97,15 @@ impl Node {
         })
     }
 
+    /// This list or object, with no child but the one at `position`.
+    pub fn with_only(&self, position: Option<usize>) -> Self {
+        match self {
+            Self::Object(members) => Self::Object(position.iter().map(|&it| members[it].clone()).collect()),
+            Self::List(items) => Self::List(position.iter().map(|&it| items[it].clone()).collect()),
+            _ => Self::List(Vec::new()),
+        }
+    }
+
     /// A string's text, or a bare value's.
     pub fn text(&self) -> Option<&str> {
         if let Self::Text(text) | Self::Bare(text) = self { Some(text) } else { None }

@@ -5,6 +5,8 @@ use serde_json::{Value, json};
 use crate::{JSON, draft};
 
 const FUNDS: &str = "name holder=Ann; amount funds=6000.5; set funds.at_least=5000";
+/// The samples' savings account has no number, so it could be a heading.
+const REST: &str = "free funds.headings; free rest";
 
 fn account(kind: &str, sum: f64) -> Value {
     json!({"kind": kind, "sum": sum, "unit": {"code": "USD", "rate": sum / 7.0}, "branch": "Pier"})
@@ -29,14 +31,14 @@ fn every_value_beside_a_field_is_asked_about_whether_or_not_it_varies() {
         ["accounts.branch", "accounts.kind", "accounts.unit"]
     );
     draft(JSON, &[ann, bob], &format!("{FUNDS}; hold accounts.unit; free rest")).fails("don't share");
-    draft(JSON, &[ann, &ann.replace("3.0", "4.0")], &format!("{FUNDS}; hold accounts.kind; free rest"))
+    draft(JSON, &[ann, &ann.replace("3.0", "4.0")], &format!("{FUNDS}; hold accounts.kind; {REST}"))
         .fails("different customers");
 }
 
 #[test]
 fn what_two_samples_cannot_show_refuses_no_honest_customer() {
     let [ann, bob] = &samples();
-    let said = format!("{FUNDS}; hold accounts.kind=CHECKING|MONEY*; hold accounts.unit.code; free rest");
+    let said = format!("{FUNDS}; hold accounts.kind=CHECKING|MONEY*; hold accounts.unit.code; {REST}");
     let rich = account("CHECKING", 987_654_321.123_456_7);
     draft(JSON, &[ann, bob], &said).judge(
         &[
@@ -99,7 +101,7 @@ fn income_takes_different_rows_of_the_kind_that_was_pointed_at() {
     assert_eq!(draft(JSON, &pages, said).asked(), ["kind.where"]);
     draft(JSON, &pages, &format!("{said}; set kind.where=1")).fails("count twice");
     let weekly = Vec::from_iter((0..26).map(|id| (id, "PAY", "350.00")));
-    draft(JSON, &pages, &format!("{said}; id tx=3")).judge(
+    draft(JSON, &pages, &format!("{said}; id tx=3; free pay.headings")).judge(
         &[&statement(&weekly)],
         &[
             &statement(&weekly[1..]),
@@ -131,7 +133,7 @@ fn a_broken_page_or_a_missing_value_is_named() {
     draft(JSON, &[ann, &bob[..bob.len() - 1]], FUNDS).fails("customer 2's page isn't JSON");
     draft(JSON, &[&"[".repeat(100_000)], FUNDS).fails("isn't JSON");
     draft(JSON, &[ann, bob], "name holder=Zed").fails("none of the values");
-    draft(JSON, &[ann, bob], &format!("{FUNDS}; id owner=77; hold accounts.kind; free rest"))
+    draft(JSON, &[ann, bob], &format!("{FUNDS}; id owner=77; hold accounts.kind; {REST}"))
         .fails("\"77\", for owner");
 }
 

@@ -18,7 +18,8 @@ fn an_item_that_only_its_position_explains_is_a_row_only_on_the_authors_word() {
         assert_eq!(draft(JSON, &pages, &format!("{FUNDS}; free rest")).asked(), questions);
         let answering = |answer: u8| {
             let answers = String::from_iter(questions.iter().map(|name| format!("; set {name}={answer}")));
-            draft(JSON, &pages, &format!("{FUNDS}; free rest{answers}"))
+            let headings = if answer == 2 { "; free funds.headings" } else { "" };
+            draft(JSON, &pages, &format!("{FUNDS}; free rest{answers}{headings}"))
         };
         let [first, second] = [page("9000", "0"), page("0", "9000")];
         answering(1).judge(&[&first], &[&second]);

@@ -19,8 +19,7 @@ const SECOND: (&str, &str, u32) = ("SALARY", "2026-11-23", 5000);
 
 #[test]
 fn a_name_in_every_row_is_taken_from_the_row_of_the_amount() {
-    let said =
-        "name holder=Ann; amount pay=5000; set pay.like=1234; set pay.at_least=5000; hold kind; free rest";
+    let said = "name holder=Ann; amount pay=5000; set pay.like=1234; set pay.at_least=5000; hold kind; free pay.headings; free rest";
     draft(JSON, &[&list("Ann", &[FEE, FIRST]), &list("Bob", &[FIRST, FEE])], said).judge(
         &[&list("Eve", &[SECOND]), &list("Eve", &[FEE, FEE, FIRST])],
         &[&list("Eve", &[FEE, ("GIFT", "2026-10-23", 9000)])],
@@ -31,7 +30,7 @@ fn a_name_in_every_row_is_taken_from_the_row_of_the_amount() {
 fn values_that_each_stand_in_several_rows_mean_the_row_that_has_them_all() {
     let said = "name holder=Ann; id owner=ANN; link owner; set owner.pattern=[A-Z]{3}; date day=2026-10-23; \
                 word kind=SALARY; amount pay=5000; set pay.like=1234; set day.from=2026-10-01; \
-                set pay.sum_at_least=9000; free owner.placeholder; free rest";
+                set pay.sum_at_least=9000; free owner.placeholder; free pay.headings; free rest";
     draft(JSON, &[&list("Ann", &[FEE, SECOND, FIRST]), &list("Bob", &[FIRST, FEE])], said).judge(
         &[&list("Eve", &[FIRST, SECOND])],
         &[&list("Eve", &[FIRST, FIRST]), &list("Eve", &[FEE, FIRST])],
@@ -63,7 +62,7 @@ fn equal_items_of_an_array_are_asked_about() {
 #[test]
 fn equal_amounts_in_inner_objects_of_two_rows_are_asked_about() {
     let layout = r#"[{"type":"limit","sum":{"value":{a}}},{"type":"booked","sum":{"value":{b}}}]"#;
-    assert_asks_which(JSON, layout, SUMS, &format!("{SUM}; hold type"), 2);
+    assert_asks_which(JSON, layout, SUMS, &format!("{SUM}; hold type; free it.headings"), 2);
 }
 
 #[test]

@@ -272,28 +272,40 @@ fn a_heading_among_the_rows_of_json_is_doubted() {
 }
 
 #[test]
-#[should_panic(expected = "a loan counts as funds")]
-fn known_issue_a_heading_of_json_that_has_an_amount_is_not_doubted() {
-    let item = |nick: &str, sum: &str, header: bool| json!({"nick": nick, "sum": sum, "header": header});
-    let of = |name: &str, [own, saved, owed]: [&str; 3]| {
-        let items = [
-            item("Deposits", "0.00", true),
-            item(own, saved, false),
-            item("Loans", "0.00", true),
-            item(&own.repeat(2), owed, false),
-        ];
-        json!({"name": name, "items": items})
+fn whatever_a_proof_passes_over_is_doubted_unless_it_is_known_to_be_a_row() {
+    let row = |view: &str, number: usize, title: &str, sum: &str| json!({"view": view, "no": number.to_string(), "title": title, "sum": sum});
+    let drafted = |between: &dyn Fn(usize) -> Value, said: &str| {
+        let of = |(name, own, sum): (&str, usize, &str)| {
+            let items = [
+                row("account", own, "Account", sum),
+                between(own + 1),
+                row("account", own + 2, "Account", "41.00"),
+            ];
+            json!({"name": name, "items": items})
+        };
+        let said = format!(
+            "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; free rest; {said}"
+        );
+        of_json([("Ann", 4410, "300.50"), ("Bob", 7720, "812.25")].map(of), &said)
     };
-    let samples = [of("Ann", ["Roof", "300.50", "41.00"]), of("Bob", ["Trip", "812.25", "77.00"])];
-    let said = "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; hold items.header; free rest";
-    let outcome = of_json(samples, said);
-    let Outcome::Wrote(text) = outcome else { panic!("{outcome:?}") };
-    let (template, page) =
-        (Template::parse(&text).unwrap(), of("Cy", ["Car", "12.00", "900.00"]).to_string());
-    let head = head(JSON);
-    let picked =
-        template.shape().unwrap().pick(&[vec![Page { head: &head, body: page.as_bytes(), cursor: b"" }]]);
-    assert!(picked.is_err(), "a loan counts as funds");
+    let headings: [&dyn Fn(usize) -> Value; 5] = [
+        &|_| row("header", 0, "Loans", "0.00"),
+        &|own| row("header", own, "Loans", "90.00"),
+        &|_| row("Loans", 0, "Account", "90.00"),
+        &|own| {
+            if own < 5000 {
+                row("account", own, "Account", "7.00")
+            } else {
+                row("header", own, "Loans", "9.00")
+            }
+        },
+        &|own| json!({"view": "header", "no": own.to_string(), "label": {"text": "Loans"}, "sum": "9.00"}),
+    ];
+    for said in ["hold items.view", "word view=account; set view.where=1"] {
+        headings.iter().for_each(|heading| drafted(heading, said).doubts("funds.headings", "Loans"));
+        drafted(&|own| row("card", own, "Account", "90.00"), said).text();
+    }
+    drafted(&|own| row("account", own, "Loans", "n/a"), "").doubts("funds.headings", "Loans");
 }
 
 #[test]
