@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some(redacted) = view(&recording, &wishes) else { return };
     inspect(&redacted);
     let Some(whole) = view(&recording, &disclosure("response")) else { return };
-    // A range of bytes can't be shown as UTF-16 if the byte order mark is hidden. journal/bugs/README.md has that as open.
+    // A proof of a range of UTF-16 has a further selector, for the byte order mark.
     let has_mark = response.windows(2).any(|pair| matches!(pair, [0xfe, 0xff] | [0xff, 0xfe]));
     let is_compared =
         |name: String| !(name.starts_with("request-") || has_mark && name.starts_with("bytes:"));

@@ -1,6 +1,6 @@
 //! Proofs and captures of version 1, and how they become today's types. These layouts never change.
 
-use blindnotary_page::Edition;
+use blindnotary_page::{Edition, Threshold};
 use blindnotary_tls::WriteKey;
 use blindnotary_trust::Attestation;
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,7 @@ impl Proof {
     /// `bytes` is the file that it was read from.
     pub fn into_parsed(self, bytes: &[u8]) -> Result<Parsed<Claim>> {
         let Self { evidence, reveal, at_least, zero_knowledge, attestation } = self;
-        let at_least = at_least.iter().map(|text| text.parse()).collect::<Result<_>>()?;
+        let at_least = at_least.iter().map(|text| Threshold::stored(text)).collect::<Result<_>>()?;
         let fields = Fields { reveal, at_least, edition: Edition::V1 };
         Ok(Parsed {
             claim: Claim::Page { evidence: Box::new(evidence.into()), fields },

@@ -160,6 +160,14 @@ impl FromStr for Selector {
     type Err = Error;
 
     fn from_str(spelling: &str) -> Result<Self> {
+        let selector = Self::stored(spelling)?;
+        field::check_blanks(spelling).map(|()| selector)
+    }
+}
+
+impl Selector {
+    /// Reads a selector of a stored proof or template, whose JSONPath may have a blank in a name.
+    pub fn stored(spelling: &str) -> Result<Self> {
         let problem = format_args!("a selector may have {MAX_SELECTOR_LEN} bytes at most");
         Kind::Selector.unless(spelling.len() <= MAX_SELECTOR_LEN, problem)?;
         let header = |name: &str| http::is_token(name.as_bytes()).then(|| name.to_ascii_lowercase());
@@ -196,7 +204,7 @@ impl TryFrom<String> for Selector {
     type Error = Error;
 
     fn try_from(spelling: String) -> Result<Self> {
-        spelling.parse()
+        Self::stored(&spelling)
     }
 }
 

@@ -52,9 +52,20 @@ impl FromStr for Threshold {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        Self::read(text, str::parse)
+    }
+}
+
+impl Threshold {
+    /// Reads a threshold of a stored proof, whose selector is [a stored one](Selector::stored).
+    pub fn stored(text: &str) -> Result<Self> {
+        Self::read(text, Selector::stored)
+    }
+
+    fn read(text: &str, read_selector: fn(&str) -> Result<Selector>) -> Result<Self> {
         let expected = || Kind::Selector.error("expected SELECTOR=AMOUNT, such as /balance=1000");
         let (selector, amount) = text.rsplit_once('=').ok_or_else(expected)?;
-        let selector: Selector = selector.parse()?;
+        let selector = read_selector(selector)?;
         if !selector.is_in_body() {
             return Err(expected());
         }
@@ -73,7 +84,7 @@ impl TryFrom<(String, Option<String>)> for Threshold {
     type Error = Error;
 
     fn try_from((text, example): (String, Option<String>)) -> Result<Self> {
-        text.parse::<Self>()?.spelled_like(example.as_deref())
+        Self::stored(&text)?.spelled_like(example.as_deref())
     }
 }
 

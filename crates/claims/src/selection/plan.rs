@@ -13,6 +13,7 @@ use crate::{
     evidence::{Evidence, Transcript},
     file::Unsigned,
     http::Responses,
+    selector::Part,
     tape::{Effort, Tape},
     unattested::adopt,
 };
@@ -26,11 +27,20 @@ pub enum Claim {
 /// The claim that shows what `disclosure` asks for, and no more than a verifier needs besides.
 pub fn plan(recording: &Recording, disclosure: &Disclosure) -> Result<(Claim, Private)> {
     let texts = recording.decrypt()?;
-    let fields = disclosure.fields()?;
+    let mut fields = disclosure.fields()?;
     let mut private = Private { secrets: disclosure.earlier_secrets()?, ..Private::default() };
     let (pipeline, in_request) = disclosure.plan_request(&texts.request, Some(&mut private.secrets))?;
     let mut tape = Tape::planning(texts.data());
     let Responses { pages, marker } = pipeline.walk(&mut tape, texts.closed)?;
+    let start = pages[0].body.iter().flat_map(|piece| &texts.data()[piece.clone()]).take(2);
+    // Only this mark says that a range's bytes are UTF-16.
+    if matches!(Vec::from_iter(start.copied())[..], [0xfe, 0xff] | [0xff, 0xfe])
+        && fields.reveal.iter().any(|it| matches!(it.part, Part::Bytes(_)))
+    {
+        let mut reveal = vec!["bytes:0-2".parse()?];
+        reveal.extend(Vec::from_iter(fields.reveal.into_iter().filter(|it| *it != reveal[0])));
+        fields = Disclosure { reveal, at_least: fields.at_least, ..Disclosure::default() }.fields()?;
+    }
     fields.walk_response(&pages[0], &mut tape)?;
     pages.iter().chain(&marker).try_for_each(|response| show_harmless(response, &mut tape))?;
     private.add_response((0, 0), &pages[0], texts.data());

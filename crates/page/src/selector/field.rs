@@ -142,6 +142,24 @@ pub(super) fn html_part(spelling: &str) -> &str {
     spelling
 }
 
+/// Refuses a JSONPath with a blank between two words. The parser would join them into one name.
+pub(super) fn check_blanks(mut spelling: &str) -> Result<()> {
+    let is_in_name = |c: char| c.is_ascii_alphanumeric() || c == '_' || !c.is_ascii();
+    loop {
+        let end = part_end(spelling);
+        let part = &spelling[..end.unwrap_or(spelling.len())];
+        let splits_name = |(at, c): (usize, char)| {
+            c.is_ascii_whitespace()
+                && part[..at].ends_with(is_in_name)
+                && part[at..].trim_ascii_start().starts_with(is_in_name)
+        };
+        let problem = "a name with a blank needs brackets and quotes in a JSONPath, as in @['days late']";
+        Kind::Selector.unless(!(part.starts_with('$') && unquoted(part).any(splits_name)), problem)?;
+        let Some(end) = end else { return Ok(()) };
+        spelling = spelling[end + SEPARATOR.len()..].trim_start();
+    }
+}
+
 /// Where the first separator stands that isn't in a constant.
 fn part_end(spelling: &str) -> Option<usize> {
     if !spelling.starts_with('$') && !spelling.starts_with("css:") {

@@ -259,13 +259,23 @@ fn misspelled_selectors_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "it is read as one name")]
-fn known_issue_a_name_with_a_blank_needs_quotes_in_a_filter() {
+fn a_name_with_a_blank_needs_quotes_unless_a_stored_proof_has_it() {
     let world = World::new();
     let capture = world.page("application/json", r#"[{"days late":1,"sum":5}]"#);
-    assert_eq!(world.field(&capture, "$[?@['days late']==1].sum").unwrap(), "5");
-    assert!(
-        "$[?@.days late==1].sum".parse::<blindnotary_proof::Selector>().is_err(),
-        "it is read as one name"
-    );
+    assert_eq!(world.field(&capture, "$[? @['days late'] == 1 && @.sum != 4 ].sum").unwrap(), "5");
+    assert!(["/0/days late", "$[?@.a==\"b c\"]"].iter().all(|it| it.parse::<Selector>().is_ok()));
+    for slip in ["$[?@.days late==1].sum", "$[0].days  late", "css:div p >> $[?@.a\tb==1]"] {
+        refused(slip.parse::<Selector>(), Kind::Selector, "needs brackets");
+        refused(format!("{slip}=5").parse::<Threshold>(), Kind::Selector, "needs brackets");
+    }
+    let stored = Selector::stored("$[?@.days late==1].sum").unwrap();
+    assert_eq!(serde_json::from_value::<Selector>(stored.to_string().into()).unwrap(), stored);
+}
+
+#[test]
+fn a_range_of_utf16_is_read_as_that_though_its_byte_order_mark_was_not_asked_for() {
+    let world = World::new();
+    let capture = world.page("text/plain", b"\xff\xfeNo debt.");
+    assert_field(&world, &capture, "bytes:2-8", "\u{6f4e}\u{6420}\u{6265}");
+    assert_field(&world, &world.page("text/plain", "> No debt."), "bytes:2-8", "No deb");
 }

@@ -201,7 +201,7 @@ fn selector(text: &str) -> Result<Selector, String> {
             "a selector can't have a hole. Select the value as a field that equals the hole".to_owned()
         );
     }
-    let selector: Selector = text.parse().map_err(|error| format!("{error}"))?;
+    let selector = Selector::stored(text).map_err(|error| format!("{error}"))?;
     let problem = match &selector.part {
         Part::Response => "the whole response would show the cookies that it sets; select body or a header",
         Part::Header(name) if name.starts_with("set-cookie") => "Set-Cookie holds the borrower's login",
