@@ -298,6 +298,22 @@ fn a_request_in_two_records_is_taken_only_if_it_is_cut_in_its_head_and_the_marke
     }
 }
 
+/// A server that takes each read for a request answers the cut head, and then the rest in the marker's place.
+#[test]
+#[should_panic(expected = "a padded request may be cut")]
+fn known_issue_a_padded_request_can_be_cut_before_a_header_that_chooses_the_page() {
+    let start =
+        format!("GET /api/accounts HTTP/1.1\r\nHost: harbor.test\r\nCookie: s={}\r\n", "x".repeat(16_300));
+    let request = format!(
+        "{start}Accept-Language: en-US\r\nAccept: application/json\r\n\r\n{}",
+        crate::marker("harbor.test")
+    );
+    let answers = [&ok("", b"1")[..], b"HTTP/1.1 400 Bad Request\r\n\r\n"].concat();
+    let world = World::in_mode(Mode::default(), "");
+    let proved = world.prove(&cut_in_two(&world, (&request, &answers), start.len()), &Disclosure::body());
+    assert!(proved.is_err(), "a padded request may be cut");
+}
+
 #[test]
 fn the_attestation_covers_where_the_request_was_cut() {
     let world = World::in_mode(Mode::default(), "");

@@ -38,6 +38,16 @@ fn one_login_ties_a_name_to_a_balance_and_two_do_not() {
     refused(loan.fetch(&[1], &page(FUNDS)).lie(|_| {}), Kind::Disclosure, UNPROVED);
 }
 
+/// Between the two requests, the borrower has switched to a firm for which they act.
+#[test]
+#[should_panic(expected = "two customers' pages are paired")]
+fn known_issue_one_login_that_switches_to_another_customer_pairs_their_pages() {
+    let mut loan = Loan::new(&name_and_funds());
+    let of_firm = r#"{"balance":900000.00}"#;
+    let proved = loan.fetch(&[0], &page(ME)).fetch(&[1], &page(of_firm)).prove();
+    assert!(proved.is_err(), "two customers' pages are paired");
+}
+
 #[test]
 fn twenty_four_statements_share_a_session_and_none_counts_twice() {
     let all = Vec::from_iter(0..24);
