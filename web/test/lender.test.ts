@@ -114,6 +114,7 @@ before(async () => {
           headers: cookie,
           content_type: "application/json",
           json,
+          no_skipped_debts: true,
           lists: { "/accounts": list },
         },
       ],

@@ -53,7 +53,7 @@ impl<'d> Narrowing<'d> {
 
     /// Keeps digits out of each element that the `shape` skips, and asks about any skip that could still hold a debt.
     pub fn hold_skips(&mut self, interview: &mut Interview, field: &Pointer, shape: &Shape) -> Result<()> {
-        let mut open = shape.skipped_values();
+        let mut open = Vec::from_iter(shape.skipped_values().into_iter().map(|place| (place.clone(), place)));
         for (line, element) in shape.skips() {
             let narrowed = element.replace("{skip}", "{skip but digits}");
             let edit = |file: &mut Value| {
@@ -61,15 +61,21 @@ impl<'d> Narrowing<'d> {
                     *line = line.replace(&element, &narrowed);
                 }
             };
-            open.extend((!self.attempt(edit)).then_some(element));
+            let is_held = self.attempt(edit);
+            open.extend((!is_held).then_some((line, element)));
         }
         let rows = Beside::of_rows(format!("{}.skipped", field.name), field.text.clone(), Vec::new());
         if open.is_empty() {
             interview.settle(&rows.name);
             return Ok(());
         }
+        let (places, other_rows): (Vec<_>, _) = open.into_iter().unzip();
+        for place in places.iter().filter(|_| interview.is_freed(&rows.name)) {
+            let request = Vec::from_iter(place.split('/').take(3)).join("/");
+            self.file.pointer_mut(&request).into_iter().for_each(|it| it["no_skipped_debts"] = true.into());
+        }
         interview.doubt(
-            Beside { other_rows: open, ..rows },
+            Beside { other_rows, ..rows },
             &format!("the limit on {} reads nothing in these parts, which could hold a debt", field.name),
             "skip only elements without digits, and free no empty list by its name",
         )

@@ -57,6 +57,9 @@ pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) 
     let column = |role: &str| roles.iter().find(|it| it.1 == role).map(|it| it.0.name.as_str());
     let pointed = Pointed::ask(interview)?;
     ending(interview, &mut table, column("count").or(column("opening")).is_some())?;
+    if column("count").is_some() && column("opening").is_none() && table["partial"] != true {
+        ask_about_filters(interview, &mut table)?;
+    }
     if !interview.questions.is_empty() {
         return Ok(table);
     }
@@ -113,6 +116,25 @@ pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) 
     }
     let columns = money.iter().map(|it| it.1).collect();
     Open { table, columns, written, samples, content_type }.settle(interview, &pointed)
+}
+
+/// Makes a `table` that only a count bounds partial, unless its author knows that the count follows no filter.
+fn ask_about_filters(interview: &mut Interview, table: &mut Value) -> Result<()> {
+    let text = "Some banks remember a customer's filter, such as \"money in only\", and then list and count only what \
+                passes it. Does this bank?";
+    let choices = [
+        ("maybe", "it does, or you don't know. The table is then partial"),
+        ("never", "you have set each filter on its page, and this request still gave every row"),
+    ];
+    let name = key(interview, "filtered");
+    let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
+    match interview.answer(name.clone(), text.to_owned(), choices.into()) {
+        Some("maybe") => table["partial"] = true.into(),
+        Some("never") => table["no_saved_filters"] = true.into(),
+        Some(_) => return Err(Error(format!("{name} must be maybe or never"))),
+        None => {}
+    }
+    Ok(())
 }
 
 fn roles<'p>(interview: &mut Interview, pages: &'p Pages) -> Result<Roles<'p>> {

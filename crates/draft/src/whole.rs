@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindnotary_shape::{Declared, Shape};
+use blindnotary_template::Template;
 use serde_json::{Value, json};
 
 use crate::{
@@ -29,6 +30,8 @@ impl Draft {
         let mut interviews =
             Vec::from_iter((0..self.old.len()).map(|it| Interview::new(answers, it, self.fields.clone())));
         let declared = Vec::from_iter(shape.fields());
+        // A template that fails with its bounds fails when it is finished too.
+        let movable = Template::parse(&file::write(&whole)).map(|it| it.movable_funds()).unwrap_or_default();
         let mut narrowing = Narrowing::new(whole, &template, &self.pages);
 
         let mut figures = self.unread.clone();
@@ -59,7 +62,7 @@ impl Draft {
                 self.hold_groups(interview, pointer, (shape, &mut narrowing.file))?;
                 narrowing.hold_skips(interview, pointer, shape)?;
             } else if pointer.kind == Kind::Amount {
-                self.review_fetches(interview, pointer, &declared)?;
+                review_fetches(interview, pointer, &movable, &mut narrowing.file)?;
             }
         }
         if interviews.iter().all(|it| it.questions.is_empty()) && interviews[0].has_limit() {
@@ -90,36 +93,6 @@ impl Draft {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Asks about funds that a lender would add up from several fetches, between which the borrower can move them.
-    fn review_fetches(
-        &self,
-        interview: &mut Interview,
-        field: &Pointer,
-        declared: &[Declared],
-    ) -> Result<()> {
-        let is_balance = |name: &String| {
-            let is_date = |it: &Declared| it.kind == "date" && it.tied.contains(name);
-            let has_floor = interview.is_summed(name) || interview.needs_row(name);
-            has_floor && !interview.is_capped(name) && !declared.iter().any(is_date)
-        };
-        let is_apart = |it: &Pointer| {
-            it.kind == Kind::Amount && self.placed[&it.name] < interview.request && is_balance(&it.name)
-        };
-        let has_pages = self.file["requests"][interview.request].get("pages").is_some();
-        let is_doubtful = is_balance(&field.name)
-            && (has_pages && interview.is_summed(&field.name) || self.pointers.iter().any(is_apart));
-        let rows = Beside::of_rows(format!("{}.moved", field.name), field.text.clone(), Vec::new());
-        interview.settle(&rows.name);
-        if !is_doubtful {
-            return Ok(());
-        }
-        interview.doubt(
-            rows,
-            &format!("{} rests on several fetches, so if it is a balance, money that is moved between two counts twice", field.name),
-            "use one page that has all the accounts, or point at the date of a payment",
-        )
     }
 
     /// Requires a taken row of an outer list of JSON whose word skips others, if every sample has one. Such rows are
@@ -241,6 +214,26 @@ impl Draft {
         slots.reverse();
         slots
     }
+}
+
+/// Asks about a `field` that is among the `movable` funds, and writes the author's answer into the `file`.
+fn review_fetches(
+    interview: &mut Interview,
+    field: &Pointer,
+    movable: &[(usize, String)],
+    file: &mut Value,
+) -> Result<()> {
+    let rows = Beside::of_rows(format!("{}.moved", field.name), field.text.clone(), Vec::new());
+    interview.settle(&rows.name);
+    let Some((request, _)) = movable.iter().find(|it| it.1 == field.name) else { return Ok(()) };
+    if interview.is_freed(&rows.name) {
+        file["requests"][request]["allow_moved_funds"] = true.into();
+    }
+    interview.doubt(
+        rows,
+        &format!("{} rests on several fetches, so if it is a balance, money that is moved between two counts twice", field.name),
+        "use one page that has all the accounts, or point at the date of a payment",
+    )
 }
 
 /// The pointers to the lists of JSON around the field `name` in a `request`, the outermost first.

@@ -18,12 +18,14 @@ use crate::{
 
 impl Template {
     /// Fails if it is of version 2, and contradicts itself or leaves a field's form or markup open. One of version 3 fails
-    /// if its link could pair two people, or if no proof could show one of its lists to be whole.
+    /// if its link could pair two people, if no proof could show one of its lists to be whole, or if it leaves open
+    /// what could contradict its claim.
     pub fn check_faults(&self) -> Result<(), Mistakes> {
         let mut mistakes = Mistakes::default();
         if self.shape().is_some() {
             mistakes.note("link", self.check_link_is_unique());
-            mistakes.0.extend(self.check_whole_lists().err().unwrap_or_default().0);
+            let checks = [self.check_whole_lists(), self.check_skips(), self.check_fetches()];
+            mistakes.0.extend(checks.into_iter().filter_map(Result::err).flat_map(|it| it.0));
         }
         for (index, request) in self.requests.iter().enumerate().filter(|_| self.is_strict) {
             check_decisions(request.neighbours(), &format!("requests[{index}].neighbours"), &mut mistakes);

@@ -22,6 +22,7 @@ mod age;
 mod alphabet;
 pub mod amendment;
 mod chosen;
+mod claims;
 mod faults;
 mod field;
 mod form;

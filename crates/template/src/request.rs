@@ -39,6 +39,10 @@ pub struct Request {
     pub(crate) no_uploads: bool,
     /// The author's word that the bank refuses it if the link that it sends is another customer's.
     pub(crate) refuses_others: bool,
+    /// The author's word that no part of its page which the shape skips can hold a debt.
+    pub(crate) no_skipped_debts: bool,
+    /// The author's word that its amounts may count beside those of other fetches.
+    pub(crate) allow_moved_funds: bool,
     pub(crate) allow_unreadable_date: bool,
     pub(crate) length_counts_bytes: bool,
     pub(crate) repeatable: bool,

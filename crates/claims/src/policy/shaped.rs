@@ -59,6 +59,8 @@ impl Policy {
                 .map(|error| Doubt::new(error.reason.unwrap_or("document"), error.to_string())),
         );
         doubts.extend(template.check_whole_lists().err().map(|it| Doubt::new("partial", it.to_string())));
+        doubts.extend(template.check_skips().err().map(|it| Doubt::new("partial", it.to_string())));
+        doubts.extend(template.check_fetches().err().map(|it| Doubt::new("window", it.to_string())));
         doubts.extend(template.check_link_is_unique().err().map(|problem| Doubt::new("link", problem)));
         let holder = proof.established.as_ref().and_then(|it| it.check_holder(template).err());
         doubts.extend(holder.map(|error| Doubt::new("holder", error.to_string())));

@@ -97,7 +97,7 @@ fn two_thousand_transactions_on_twenty_pages_are_drafted_and_proved_whole() {
     desk.add(path, "--hole page --pages 20 --document Transactions");
     let asked = desk.draft(path, "", &["ann", "carla"]).json(2);
     assert_eq!(asked["questions"][0]["name"], "table.date", "{asked}");
-    let answers = desk.answers(&format!("{COLUMNS} count=count")) + FREE;
+    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never")) + FREE;
     desk.draft(path, &answers, &["ann", "carla"]).ok();
     assert_eq!(sessions(&desk.assert_whole(path, "ann", 2000)), 1);
     desk.assert_whole(path, "eve", 300);
@@ -114,7 +114,12 @@ fn a_list_is_whole_however_the_bank_answers_beyond_its_end_or_compresses_it() {
     for habit in ["beyond=404", "beyond=last", "gzip=true&framing=chunked"] {
         let path = &desk.path(&format!("/api/transactions?page=1&{habit}&"));
         desk.add(path, "--hole page --pages 5 --document Transactions");
-        desk.draft(path, &(desk.answers(&format!("{COLUMNS} count=count")) + FREE), &["bob", "carla"]).ok();
+        desk.draft(
+            path,
+            &(desk.answers(&format!("{COLUMNS} count=count filtered=never")) + FREE),
+            &["bob", "carla"],
+        )
+        .ok();
         desk.assert_whole(path, "eve", 300);
     }
 }
@@ -124,7 +129,7 @@ fn no_count_is_drafted_from_customers_with_one_page() {
     let desk = Desk { period: [day(9), day(5)], ..Desk::new() };
     let path = &desk.path("/api/transactions?page=1&");
     desk.add(path, "--hole page --pages 5 --document Transactions");
-    let answers = desk.answers(&format!("{COLUMNS} count=count")) + FREE;
+    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never")) + FREE;
     desk.draft(path, &answers, &["bob", "carla"]).refused(1, "may be that of one page");
 }
 
@@ -142,7 +147,8 @@ fn pages_by_cursor_are_drafted_and_proved_whole() {
     }
     for (stable, count) in [("", 3), ("--stable-cursor", 2)] {
         desk.add(path, &format!("--document Transactions --pages 5 --cursor after {stable}"));
-        let answers = desk.answers(&format!("{COLUMNS} count=count cursor=next")) + " --hold currency";
+        let answers =
+            desk.answers(&format!("{COLUMNS} count=count filtered=never cursor=next")) + " --hold currency";
         desk.draft(path, &answers, &["bob", "carla"]).ok();
         assert_eq!(sessions(&desk.assert_whole(path, "eve", 300)), count);
     }
@@ -168,7 +174,7 @@ fn no_table_is_whole_for_a_day_that_the_bank_ignores() {
     let path =
         &format!("/api/transactions?page=1&from={}&start={}&to={}", day(60), desk.period[0], desk.period[1]);
     desk.add(path, "--hole page --pages 5 --document Transactions");
-    let answers = desk.answers(&format!("{COLUMNS} count=count")) + FREE;
+    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never")) + FREE;
     desk.draft(path, &answers, &["bob", "carla"]).refused(1, "doesn't take the request's two days");
 }
 
@@ -181,8 +187,9 @@ fn the_borrower_chooses_the_account_whose_balance_and_transactions_are_shown() {
         &desk.path(&format!("/api/transactions?page=1&account={number}&")),
         "--add --hole account,page --pages 4 --document Transactions --no-uploads",
     );
-    let table =
-        desk.answers(&format!("{COLUMNS} count=count chosen_by=account")).replace("table.", "2:table.");
+    let table = desk
+        .answers(&format!("{COLUMNS} count=count filtered=never chosen_by=account"))
+        .replace("table.", "2:table.");
     let fields = format!(
         "--link-by-login --name holder=Bob~Barnes --id account={number} --amount funds=312.40 --set funds.at_least=10 \
          --set funds.show=true --hold accounts.type,accounts.currency,2:currency --free rest,2:next {table}"

@@ -244,6 +244,8 @@ fn under_a_limit_a_skip_has_no_digit_or_is_doubted() {
     drafted(&samples("Home"), &said)
         .judge(&[&of("Cards", "Loan|$1.00")], &[&of("Mortgage $90,000.00", "Loan|$1.00")]);
     drafted(&samples("3 messages"), &said).doubts("debt.skipped", "<nav>");
+    let accepted = drafted(&samples("3 messages"), &format!("{said}; free debt.skipped"));
+    Template::parse(&accepted.text()).unwrap().check_faults().unwrap();
 
     let of = |name: &str| json!({"name": name, "loans": [{"no": "a", "sum": "300.50"}], "cards": []});
     of_json([of("Ann"), of("Bob")], &format!("{OWED}; free cards")).doubts("debt.skipped", "cards");
@@ -257,6 +259,7 @@ fn balances_that_are_added_up_over_several_fetches_are_doubted() {
         paged(3.into(), [vec![of("10203")], vec![of("40506")]], &said)
     };
     drafted("").doubts("funds.moved", "");
+    Template::parse(&drafted("free funds.moved").text()).unwrap().check_faults().unwrap();
     drafted("date day=2027-01-08; set day.from=2027-01-01").text();
 }
 

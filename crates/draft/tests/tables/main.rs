@@ -14,7 +14,7 @@ use serde_json::json;
 const NOW_MS: u64 = 1_799_539_200_000;
 /// What an author says of a file of one page, unless a test says otherwise.
 const USUAL: &str = "date=Date; memo=Text; amount=Amount; id=none; balance=none; account=none; count=none; \
-                     from=2026-11-01; to=2026-11-30; out=700; in=900; capped=never";
+                     from=2026-11-01; to=2026-11-30; out=700; in=900; capped=never; filtered=never";
 
 /// Why a draft wrote nothing: its error, or each open question's name between question marks.
 type Refusal = String;

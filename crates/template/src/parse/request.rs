@@ -44,7 +44,8 @@ const KEYS: &[&str] = &[
 /// The keys with which versions 1 and 2 say what the page holds.
 const SELECTING_KEYS: &[&str] = &["fields", "neighbours"];
 /// The keys that only version 3 has.
-const KEYS_SINCE_3: &[&str] = &["visit", "renew", "own_keys", "tls", "hello"];
+const KEYS_SINCE_3: &[&str] =
+    &["visit", "renew", "own_keys", "tls", "hello", "no_skipped_debts", "allow_moved_funds"];
 /// Headers that the prover writes itself, or can't send.
 const RESERVED: &[&str] = &["host", "content-length", "connection", "accept-encoding", "transfer-encoding"];
 
@@ -122,6 +123,8 @@ pub(super) fn read(
         no_uploads,
         allow_unreadable_date,
         refuses_others: object.flag("refuses_others", mistakes).unwrap_or(false),
+        no_skipped_debts: object.flag("no_skipped_debts", mistakes).unwrap_or(false),
+        allow_moved_funds: object.flag("allow_moved_funds", mistakes).unwrap_or(false),
         length_counts_bytes: object.flag("length_counts_bytes", mistakes).unwrap_or(false),
         is_fragment: object.flag("fragment", mistakes).unwrap_or(false),
         repeatable,

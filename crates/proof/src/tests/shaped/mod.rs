@@ -7,6 +7,7 @@ mod caches;
 mod canaries;
 mod changes;
 mod charsets;
+mod claims;
 mod closed;
 mod consent;
 mod dates;

@@ -1,0 +1,83 @@
+//! Templates that were written by hand, and leave open what could contradict their claim.
+
+use super::*;
+
+/// `valid`, or the reason why the proof is only genuine. `template check` must agree.
+#[track_caller]
+fn verdict(loan: &Loan) -> &'static str {
+    let verdict = loan.prove().map_or_else(|error| error.reason.unwrap(), |_| "valid");
+    assert_eq!(loan.template.check_faults().is_ok(), verdict == "valid");
+    verdict
+}
+
+#[test]
+fn a_limit_beside_a_part_that_is_skipped_needs_its_authors_word() {
+    let judged = |content_type: &str, mut request: Value, body: &str, is_said: bool| {
+        (request["url"], request["content_type"]) = ("https://harbor.test/".into(), content_type.into());
+        request["no_skipped_debts"] = is_said.into();
+        let fields = json!({"debt": {"type": "amount", "like": "1234.56", "sum_at_most": "1000"}});
+        let mut loan = Loan::new(&json!({"version": 4, "requests": [request], "fields": fields}));
+        let response = ok(&format!("Content-Type: {content_type}\r\n"), body.as_bytes());
+        verdict(loan.fetch_with(&[0], &response, |_| {}))
+    };
+    let all = json!({"take": "all", "most": 4, "end": {"fewer_than": 50}});
+    let skeleton =
+        json!({"json": {"loans": [{"owed": "{debt}"}], "other": "{skip}"}, "lists": {"/loans": all}});
+    let body = r#"{"loans":[{"owed":12.00}],"other":{"mortgage":90000.00}}"#;
+    assert_eq!(judged("application/json", skeleton.clone(), body, false), "partial");
+    assert_eq!(judged("application/json", skeleton, body, true), "valid");
+
+    let outline = |skip: &str| {
+        let outline =
+            format!("<html><nav>{skip}</nav><ul>{{rows debts}}<li>{{debt}}</li>{{end}}</ul></html>");
+        json!({"outline": [outline], "lists": {"debts": all}})
+    };
+    let body = |menu: &str| format!("<html><nav>{menu}</nav><ul><li>12.00</li></ul></html>");
+    assert_eq!(judged("text/html", outline("{skip}"), &body("Mortgage 90000.00"), false), "partial");
+    assert_eq!(judged("text/html", outline("{skip}"), &body("3 messages"), true), "valid");
+    assert_eq!(judged("text/html", outline("{skip but digits}"), &body("Help"), false), "valid");
+}
+
+#[test]
+fn amounts_without_a_date_count_over_several_fetches_only_if_their_author_allows_it() {
+    let mut paged = income();
+    paged["version"] = 4.into();
+    let mut apart = paged.clone();
+    apart["requests"] = json!([
+        request("/checking", json!({"customer": "{owner}", "balance": "{checking}"})),
+        request("/savings", json!({"customer": "{owner}", "saved": "{savings}"})),
+    ]);
+    let floor = json!({"type": "amount", "like": "1234", "at_least": "5000"});
+    apart["fields"] = json!({"owner": paged["fields"]["owner"], "checking": floor, "savings": floor});
+    let balances = [r#"{"customer":"c-17","balance":5000}"#, r#"{"customer":"c-17","saved":5000}"#];
+    for (mut template, last, pages) in [
+        (paged.clone(), 0, [1, 2].map(|id| statement("c-17", &[(id, 5000)]))),
+        (apart, 1, balances.map(str::to_owned)),
+    ] {
+        for (is_allowed, expected) in [(false, "window"), (true, "valid")] {
+            template["requests"][last]["allow_moved_funds"] = is_allowed.into();
+            let mut loan = Loan::new(&template);
+            assert_eq!(verdict(loan.fetch(&[0], &page(&pages[0])).fetch(&[1], &page(&pages[1]))), expected);
+        }
+    }
+    paged["requests"][0]["json"]["rows"][0]["on"] = "{day}".into();
+    paged["fields"]["day"] = json!({"type": "date", "like": "2026-12-31", "from": "2026-01-01"});
+    Loan::new(&paged).template.check_faults().unwrap();
+}
+
+/// The readers of stored proofs spare a `unique` link the rule against one repeated digit.
+#[test]
+#[should_panic(expected = "a placeholder pairs two people")]
+fn known_issue_a_placeholder_pairs_two_logins_under_a_link_that_is_called_unique() {
+    let mut template = json!({"version": 4, "link": "owner", "requests": [
+        request("/me", json!({"id": "{owner}", "name": "{holder}"})),
+        request("/funds", json!({"of": "{owner}", "balance": "{funds}"})),
+    ], "fields": funds()["fields"]});
+    template["fields"]["owner"] = json!({"type": "id", "pattern": "c-[0-9]{4}-[0-9]{4}", "unique": true});
+    template["requests"][1]["headers"]["Authorization"] = "Bearer {{other}}".into();
+    let mut loan = Loan::new(&template);
+    loan.values.set("other", "Hs7dK2mQ9xW4vB6nT3pZ");
+    loan.fetch(&[0], &page(r#"{"id":"c-9999-9999","name":"Eve"}"#));
+    loan.fetch(&[1], &page(r#"{"of":"c-9999-9999","balance":70000}"#));
+    assert!(loan.prove().is_err(), "a placeholder pairs two people");
+}
