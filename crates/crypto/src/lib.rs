@@ -23,7 +23,7 @@ mod tccr;
 mod transpose;
 mod triples;
 
-pub use ccr::{Ccr, Row, last_round_key};
+pub use ccr::{Ccr, Row};
 pub use cipher::Aes;
 pub use dispatch::{portably, vectorized, widened};
 pub use gf128::{Gf128, lift, xor_into};

@@ -20,7 +20,7 @@ use crate::{Gf128, Vectorized};
 /// The eleven round keys of AES-128.
 pub(crate) type RoundKeys = [Gf128; 11];
 
-pub(crate) const ROUND_CONSTANTS: [u8; 10] = [1, 2, 4, 8, 16, 32, 64, 128, 0x1b, 0x36];
+const ROUND_CONSTANTS: [u8; 10] = [1, 2, 4, 8, 16, 32, 64, 128, 0x1b, 0x36];
 
 /// A set of kernels that this processor can run.
 #[derive(Clone, Copy, Debug)]

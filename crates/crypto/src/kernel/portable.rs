@@ -224,7 +224,7 @@ pub(crate) fn transpose(rows: &[Gf128], columns: &mut [Gf128]) {
 
 #[inline(never)]
 fn untweaked_hash(hash: &Ccr, blocks: &[Gf128], out: &mut [Gf128]) {
-    let [first, last] = hash.outer_keys.map(Lane::splat);
+    let [first, last] = hash.outer_keys().map(Lane::splat);
     let mix = |block: Gf128| {
         let block = Lane::splat(block);
         block.highs(block) ^ Lane::splat(Gf128::ZERO).lows(block)
@@ -276,6 +276,12 @@ impl Cipher {
                 self.encrypt_unsliced(run);
             }
         }
+    }
+
+    /// `key` must be this cipher's.
+    pub(crate) fn last_round_key(&self, key: Gf128) -> Gf128 {
+        let expand = || sliced::Keys::new(&[key; RUN]);
+        self.sliced.as_ref().map_or_else(|| expand().last(), |(_, keys)| keys.get_or_init(expand).last())
     }
 
     fn encrypt_unsliced(&self, blocks: &mut [Gf128]) {

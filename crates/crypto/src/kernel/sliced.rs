@@ -165,6 +165,12 @@ impl Keys {
         Self(rounds)
     }
 
+    /// The last round key of the first lane.
+    pub(crate) fn last(&self) -> Gf128 {
+        let bits = self.0[10].as_flattened().as_flattened().iter().rev();
+        Gf128(bits.fold(0, |key, word| key << 1 | u128::from(word.to_array()[0] & 1)))
+    }
+
     /// Finishes an encryption from the state after the second SubBytes, and returns the blocks.
     fn finish<'a>(&self, second: &State, [even, odd]: &'a mut [State; 2]) -> &'a [u64x2; LANES] {
         for r in [2, 4, 6, 8] {

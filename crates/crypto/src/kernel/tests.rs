@@ -201,7 +201,7 @@ fn hashes_without_a_tweak() {
         for (input, hash) in inputs.into_iter().zip(hashes) {
             let [low, high]: [u64; 2] = bytemuck::cast(input);
             let mixed: Gf128 = bytemuck::cast([high, low ^ high]);
-            let permuted = reference_aes(key, mixed.0 ^ key.0) ^ crate::last_round_key(key);
+            let permuted = reference_aes(key, mixed.0 ^ key.0) ^ Ccr::new(key).outer_keys()[1];
             assert_eq!(hash, permuted ^ mixed, "{level:?}");
         }
     });
@@ -211,7 +211,8 @@ fn hashes_without_a_tweak() {
 #[test]
 fn the_last_round_key_is_the_standards() {
     let [key, last] = [0x2b7e151628aed2a6abf7158809cf4f3c_u128, 0xd014f9a8c9ee2589e13f0cc8b6630ca6];
-    assert_eq!(crate::last_round_key(Gf128(key.swap_bytes())), Gf128(last.swap_bytes()));
+    let keys = [key, last].map(|key| Gf128(key.swap_bytes()));
+    Level::all().for_each(|level| assert_eq!(Ccr::at(level, keys[0]).outer_keys(), keys, "{level:?}"));
 }
 
 #[test]

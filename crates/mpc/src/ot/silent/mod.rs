@@ -106,13 +106,15 @@ fn groups(batch: usize) -> Range<usize> {
     batch * GROUPS..(batch + 1) * GROUPS
 }
 
-/// Passes on the runs that have the `wanted` outputs of a batch. `grove` gets each group's number and the
-/// `room` for its trees.
+/// Grows the trees of the group with this number in some room, and has the encoder absorb them.
+type Feed<'a> = &'a mut dyn FnMut(usize, &mut [Gf128], &mut Encoder<Gf128>);
+
+/// Passes on the runs that have the `wanted` outputs of a batch. `feed` gets so much `room`.
 fn encode(
     batch: usize,
     wanted: Range<usize>,
     room: usize,
-    feed: &mut dyn FnMut(usize, &mut [Gf128], &mut Encoder<Gf128>),
+    feed: Feed<'_>,
     each: &mut dyn FnMut(usize, &mut Tags),
 ) {
     let mut encoder = Encoder::new(wanted);

@@ -1,6 +1,6 @@
 use std::collections::HashSet;
 
-use blindnotary_crypto::{Aes, Prg, dot, last_round_key};
+use blindnotary_crypto::{Aes, Prg, dot};
 
 use super::*;
 
@@ -98,7 +98,7 @@ fn a_part_of_a_batch_has_the_same_keys_as_the_whole() {
         keeper.keys(0, wanted.clone(), &mut |first, run| {
             assert!(**run == whole[first..BATCH.min(first + RUN)]);
             firsts.push(first);
-            taken.extend((first / RUN % 3 != 0).then(|| (first, std::mem::take(run))));
+            taken.extend((!(first / RUN).is_multiple_of(3)).then(|| (first, std::mem::take(run))));
         });
         assert!(firsts.into_iter().eq((wanted.start / RUN * RUN..wanted.end).step_by(RUN)));
         assert!(taken.iter().all(|(first, run)| whole[*first..].starts_with(run)));
@@ -225,15 +225,14 @@ fn a_tree_and_the_response_are_as_specified() {
     let sums: Vec<Gf128> = responder.sums.iter().flat_map(|sums| sums.concat()).collect();
     for (group, tree) in [(0, 0), (3, 5), (33, 15)] {
         let planting = stream(0, group as u64, &[]);
+        let [_, last_key] = Ccr::new(planting[0]).outer_keys();
         let base_key = |level: usize| base.keys[128 + 160 * group + 16 * level + tree];
         let first = base_key(0) ^ planting[1 + tree];
         let mut nodes = vec![first ^ base.delta, first];
         for level in 1..10 {
             let hash = |node: &Gf128| {
                 let mixed = Gf128(node.0.rotate_left(64) ^ (node.0 >> 64 << 64));
-                Aes::new(planting[0]).encrypt_n([mixed ^ planting[0]])[0]
-                    ^ last_round_key(planting[0])
-                    ^ mixed
+                Aes::new(planting[0]).encrypt_n([mixed ^ planting[0]])[0] ^ last_key ^ mixed
             };
             let rights: Vec<Gf128> = nodes.iter().map(hash).collect();
             let sum = rights.iter().fold(base_key(level), |sum, &right| sum ^ right);
