@@ -76,6 +76,7 @@ TARGETS: dict[str, Callable[[Bench], str]] = {
     "pauses": partial(pausing, "1.5/6/120,pause=900/5000"),
     "2k-far": partial(median, "--link 20/100/240,tcp", proofs=1),
     "6k-far": partial(median, "--request 6144 --link 20/100/240,tcp", proofs=1),
+    "far-bank": partial(median, "--bank-distance 50ms", proofs=5),
     "post": partial(median, "--method post"),
     "post-open": partial(median, "--method post --end ignore"),
     "trips": partial(trips, 2048),
@@ -88,6 +89,7 @@ TARGETS: dict[str, Callable[[Bench], str]] = {
 # These must not get slower.
 GUARDS: dict[str, Callable[[Bench], str]] = {
     "tls12": partial(median, "--tls12", proofs=5),
+    "far-bank-tls12": partial(median, "--tls12 --bank-distance 50ms", proofs=5),
     "narrow": partial(median, "--request 6144 --link 2/10/150", proofs=1),
     "narrow-tcp": partial(median, "--request 6144 --link 2/10/150,tcp", proofs=1),
     "loss": partial(median, "--link 20/100/40,loss=0.5", proofs=9),

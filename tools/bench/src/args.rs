@@ -62,6 +62,12 @@ pub struct Args {
     /// How long the bank takes to answer. It is not counted in the wait
     #[arg(long, value_parser = parse_duration, default_value = "0s", help_heading = "Work")]
     pub bank_delay: Duration,
+    /// The round trip to the bank, on top of each borrower's link
+    #[arg(long, value_parser = parse_duration, default_value = "0s", help_heading = "Work")]
+    pub bank_distance: Duration,
+    /// How long the run's own bank allows a handshake
+    #[arg(long, value_parser = parse_duration, default_value = "30s", conflicts_with = "bank", help_heading = "Work")]
+    pub bank_patience: Duration,
 
     /// Stop after this many borrowers [default: 5, unless there is a --duration]
     #[arg(long, help_heading = "Load")]

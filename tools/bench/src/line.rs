@@ -41,6 +41,7 @@ impl Line {
         let began = Instant::now();
         let distances = (stage.notary_regions.keys())
             .map(|address| Ok((resolve(address)?.port(), stage.distance(arrival.region.as_deref(), address))))
+            .chain([Ok((stage.bank(arrival.work.end).port(), stage.args.bank_distance))])
             .collect::<Result<_>>()?;
         let stage = stage.clone();
         let lay = move || stage.internet.as_ref().expect("a link has asked for it").link(shape, distances);

@@ -112,6 +112,7 @@ impl Stage {
                 dir,
                 only,
                 ignore_close,
+                handshake_timeout_ms: args.bank_patience.as_millis() as u64,
                 ..Default::default()
             })
         };

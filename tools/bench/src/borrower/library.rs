@@ -210,7 +210,7 @@ impl Platform for Linked {
     }
 
     async fn dial_server(&self, target: SocketAddr) -> io::Result<Self::Stream> {
-        self.dial(target, Duration::ZERO).await
+        self.dial(target, self.stage.args.bank_distance).await
     }
 
     async fn sleep(&self, duration: Duration) {

@@ -43,7 +43,7 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Line) -> Result<Resul
             command.args(["--notary", &proxy.addr().to_string()]);
             proxies.push(proxy);
         }
-        let proxy = link.proxy(bank)?;
+        let proxy = link.beyond(stage.args.bank_distance).proxy(bank)?;
         bank = proxy.addr();
         proxies.push(proxy);
     }
