@@ -54,7 +54,7 @@ pub struct Driver<'a, 'b, P: Platform> {
     /// One that no notary has seen.
     proposal: Option<Box<Proposal>>,
     surveyed: Surveyed,
-    /// The server's connection that was opened with the first hello.
+    /// The server's connection that was opened when the first notary was ready.
     early: Option<Arc<Early<P>>>,
     wanted: Option<Wanted>,
     /// The answer, and the round trips of its session.
@@ -173,6 +173,10 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
                 jobs.start(Key::Question, Job::Tell(Event::Planned(goal.plan(context, terms))));
             }
             Action::Plan(Planning::Confirm(guess)) => {
+                // Only once, so that a fleet's refusals don't reach the server.
+                if self.early.is_none() {
+                    jobs.start(Key::EarlyDial, Job::DialEarly(self.early.insert(Arc::default()).clone()));
+                }
                 jobs.start(Key::Question, Job::Confirm(guess, self.surveyed.clone()));
             }
             Action::Plan(Planning::Certain) => jobs.start(Key::Question, Job::PlanForCertain),
@@ -188,10 +192,6 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
             }
             Action::Hello { link, plan, priority } => {
                 let chosen = self.chosen.remove(&link).expect(IS_CHOSEN);
-                // Only once, so that a fleet's refusals don't reach the server. A spare meets no server.
-                if matches!(goal, Goal::Fetch { .. }) && self.early.is_none() && self.sessions.is_empty() {
-                    jobs.start(Key::EarlyDial, Job::DialEarly(self.early.insert(Arc::default()).clone()));
-                }
                 let plan = distance::fit(plan, chosen.0.round_trip, goal.server_round_trip(context));
                 let proposal = self.proposal.take().filter(|it| it.plan() == plan);
                 let proposal = proposal.unwrap_or_else(|| Proposal::new(plan).into());

@@ -17,9 +17,9 @@ use futures::{FutureExt, channel::mpsc, lock};
 
 use crate::{context::Context, fleet::lookup::Wanted, session::Order};
 
-/// How long a notary that is ready waits for a server's first answer. After that the cheapest mode is
-/// assumed, since nearly every server has it, and a wrong guess costs only the start of a set-up.
-const GRACE: Duration = Duration::from_millis(25);
+/// How long a notary that is ready waits for a server's first answer. That covers a far server, and a packet that is
+/// lost. After it the cheapest mode is assumed, since a notary doesn't wait long for a hello.
+const GRACE: Duration = Duration::from_secs(2);
 
 /// What is known of a request before its login.
 #[derive(Clone, Copy)]
@@ -90,7 +90,7 @@ impl<'a> Goal<'a> {
         }
     }
 
-    /// The `guess`, unless the `survey` ends within a moment or is known to matter.
+    /// The `guess`, unless the `survey` ends in time or is known to matter.
     pub async fn confirm<P: Platform>(
         &self,
         context: &'a Context<P>,

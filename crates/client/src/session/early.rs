@@ -1,5 +1,5 @@
-//! The server's connection, opened while the notary is asked for a session. Its hello needs the notary's point, and can
-//! then leave as soon as that comes.
+//! The server's connection, opened as soon as a notary is ready to be asked for a session. Its hello needs the notary's
+//! point, and can then leave as soon as that comes.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},

@@ -75,7 +75,7 @@ pub enum Action {
 pub enum Planning {
     /// Go by what is known, and begin the survey.
     Guess,
-    /// A notary is ready to be asked. Keep this guess, unless the survey knows better within a moment.
+    /// A notary is ready to be asked. Keep this guess, unless the survey soon knows better.
     Confirm(Plan),
     /// Wait for the survey.
     Certain,
