@@ -57,11 +57,15 @@ pub struct World {
     pub cuts_with_relay: bool,
     /// How far the clock moves for each byte that is read from a notary, as on a slow link.
     pub byte_time: Duration,
+    /// How long after its dial a server seems to hang up, if that is limited.
+    pub servers_patience: Option<Duration>,
     /// How many connections to servers have been asked for, and how many of them have carried a hello.
     pub server_dials: usize,
     pub greetings: usize,
     /// The bytes read from notaries when a server was last dialled.
     pub read_by_last_dial: usize,
+    /// What a server was last sent in one piece.
+    pub last_write: Vec<u8>,
     /// For each connection to a server that has ended: what was written to it, and the bytes read from notaries by then.
     pub hung_up: Vec<(Vec<u8>, usize)>,
     /// Whether the client has closed its half of a connection to a server.
@@ -199,6 +203,7 @@ pub struct Stream {
     line: Option<usize>,
     /// What a server was sent.
     written: Vec<u8>,
+    dialled: Duration,
 }
 
 impl Platform for Puppet {
@@ -219,6 +224,7 @@ impl Platform for Puppet {
             puppet: self.clone(),
             line: Some(line),
             written: Vec::new(),
+            dialled: self.now(),
         })
     }
 
@@ -235,7 +241,7 @@ impl Platform for Puppet {
         self.change(|world| world.read_by_last_dial = world.bytes_read());
         let socket = self.native.dial_server(route).await?;
         self.world().open_servers += 1;
-        Ok(Stream { socket, puppet: self.clone(), line: None, written: Vec::new() })
+        Ok(Stream { socket, puppet: self.clone(), line: None, written: Vec::new(), dialled: self.now() })
     }
 
     /// Its link never seems clear, so only a spare or a long silence makes the client leave a relay.
@@ -322,7 +328,7 @@ impl AsyncRead for Stream {
         context: &mut Context<'_>,
         buffer: &mut [u8],
     ) -> Poll<io::Result<usize>> {
-        let Self { socket, puppet, line, .. } = &mut *self;
+        let Self { socket, puppet, line, dialled, .. } = &mut *self;
         let mut world = puppet.world();
         if line.is_none()
             && world.relays_to_lose > 0
@@ -343,6 +349,9 @@ impl AsyncRead for Stream {
         match line.map(|line| &world.lines[line]) {
             Some(Line { cut: true, .. }) => return Poll::Ready(Ok(0)),
             Some(Line { held: true, .. }) => return world.wait(context),
+            None if world.servers_patience.is_some_and(|it| world.now > *dialled + it) => {
+                return Poll::Ready(Ok(0));
+            }
             None if world.servers_held => return world.wait(context),
             _ => {}
         }
@@ -374,6 +383,7 @@ impl AsyncWrite for Stream {
         let written = std::task::ready!(Pin::new(&mut self.socket).poll_write(context, bytes))?;
         if self.line.is_none() {
             self.puppet.world().greetings += usize::from(self.written.is_empty());
+            self.puppet.world().last_write = bytes.to_vec();
             self.written.extend(&bytes[..written]);
         }
         Poll::Ready(Ok(written))

@@ -3,6 +3,8 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use blindnotary_tls::record::CHANGE_CIPHER_SPEC;
+
 use crate::rig::Stage;
 use crate::tap::{Fate, tap};
 
@@ -14,6 +16,8 @@ struct Seen {
     /// Besides the survey's.
     hellos: usize,
     last_dial: usize,
+    /// Whether the client's Finished came only with the request.
+    was_held_back: bool,
     /// The end of each connection with more than a hello.
     whole: Vec<usize>,
     /// The end of each with no more.
@@ -24,8 +28,9 @@ fn is_one_record(bytes: &[u8]) -> bool {
     bytes.len() == 5 + usize::from(u16::from_be_bytes([bytes[3], bytes[4]]))
 }
 
-/// Proves a request that is long enough to fold, on a link that takes `byte_time` for each byte down.
-async fn prove(stage: &Stage, byte_time: Duration) -> Seen {
+/// Proves a request that is long enough to fold, on a link that takes `byte_time` for each byte down, at a bank
+/// with this `patience`.
+async fn prove(stage: &Stage, byte_time: Duration, patience: Duration) -> Seen {
     let notaries = vec![stage.notary(0).to_string()];
     let (client, puppet) = stage.puppet(notaries, "handshake", |world| world.lines[0].held = true);
     // No spare, whose race with the first session would depend on the machine's speed.
@@ -41,6 +46,7 @@ async fn prove(stage: &Stage, byte_time: Duration) -> Seen {
     puppet.change(|world| {
         world.lines[0].held = false;
         world.byte_time = byte_time;
+        world.servers_patience = Some(patience);
     });
     let proved = show.finish().await.unwrap();
     stage.assert_shows_balance(&proved);
@@ -55,6 +61,7 @@ async fn prove(stage: &Stage, byte_time: Duration) -> Seen {
     Seen {
         hellos: randoms.len() - 1,
         last_dial: world.read_by_last_dial,
+        was_held_back: world.last_write.starts_with(&CHANGE_CIPHER_SPEC),
         whole: ended(false),
         only_hellos: ended(true),
     }
@@ -63,18 +70,18 @@ async fn prove(stage: &Stage, byte_time: Duration) -> Seen {
 /// The same for a link that is slow, where the bank must be dialled twice and then not be kept waiting. Returns
 /// the share of the download that came before the second dial, and the whole of it.
 async fn prove_slowly(stage: &Stage, byte_time: Duration) -> (f64, usize) {
-    let Seen { hellos, last_dial, whole, only_hellos } = prove(stage, byte_time).await;
+    let Seen { hellos, last_dial, whole, only_hellos, .. } = prove(stage, byte_time, SERVERS_PATIENCE).await;
     assert_eq!((hellos, whole.len(), only_hellos.len()), (2, 1, 2));
-    assert!(only_hellos.iter().all(|&read| read < whole[0] / 3), "{only_hellos:?} of {whole:?}");
+    assert!(only_hellos.iter().all(|&read| read <= last_dial), "{only_hellos:?} of {whole:?}");
     let wait = byte_time * (whole[0] - last_dial) as u32;
     assert!(wait < SERVERS_PATIENCE, "the bank waited {wait:?}");
     (last_dial as f64 / whole[0] as f64, whole[0])
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_slow_link_hangs_up_after_the_hello_and_dials_again_once_the_bulk_has_come() {
+async fn a_slow_link_dials_an_impatient_server_again_once_the_bulk_has_come() {
     let stage = Stage::new(1, &[]);
-    let Seen { hellos, whole, .. } = prove(&stage, Duration::ZERO).await;
+    let Seen { hellos, whole, .. } = prove(&stage, Duration::ZERO, SERVERS_PATIENCE).await;
     assert_eq!((hellos, whole.len()), (1, 1), "a quick link dials once");
 
     // At 2 Mbit/s even the linear test would keep the bank too long, so it is folded, which takes more bytes.
@@ -84,6 +91,35 @@ async fn a_slow_link_hangs_up_after_the_hello_and_dials_again_once_the_bulk_has_
     // At 5, the rest of the bulk would take just over 10 s, and part of it is enough.
     let (share, bytes) = prove_slowly(&stage, Duration::from_nanos(1600)).await;
     assert!(share > 0.5 && bytes < unfolded, "{share} of {bytes}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_has_been_seen_to_wait_is_dialled_sooner_and_gets_its_finished_with_the_request() {
+    let (stage, byte_time) = (Stage::new(1, &[]), Duration::from_nanos(4500));
+    let (_, folded) = prove_slowly(&stage, byte_time).await;
+    let Seen { hellos, last_dial, was_held_back, whole, .. } =
+        prove(&stage, byte_time, 3 * SERVERS_PATIENCE).await;
+    assert!(hellos == 2 && whole[0] < folded - folded / 50, "{whole:?} bytes against {folded}");
+    let [has_shown, wait] = [last_dial, whole[0] - last_dial].map(|bytes| byte_time * bytes as u32);
+    assert!(was_held_back && (SERVERS_PATIENCE..has_shown).contains(&wait), "the bank waited {wait:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_answers_long_after_the_notary_gets_no_session_of_the_wrong_mode() {
+    for bank in ["--key p256 --only tls13", "--key p256"] {
+        let mut stage = Stage::new(1, &[]);
+        stage.change_bank(bank);
+        let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "", |_| {});
+        puppet.change(|world| world.servers_held = true);
+        let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+        // The survey's connection, and the one that waits for a session.
+        show.until("a notary that is ready", |world| world.server_dials == 2).await;
+        show.advance(500).await;
+        puppet.change(|world| world.servers_held = false);
+        assert!(!puppet.world().has("preparing"));
+        stage.assert_shows_balance(&show.finish().await.unwrap());
+        assert_eq!(puppet.world().lines.len(), 1, "{bank}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -101,21 +101,21 @@ impl<'a, P: Platform> Session<'a, P> {
         error
     }
 
-    /// Commits to the response, however it ended, and gets the keys. `was_ready` says whether the session had waited
-    /// for its request.
+    /// Commits to the response, however it ended, and gets the keys. `has_waited` says whether the server was kept
+    /// waiting long for the request.
     pub(super) async fn release(
         &self,
         sent: borrower::Sent,
         collector: &Collector,
         binding: &Binding,
-        (ending, was_ready): (&Ending, bool),
+        (ending, has_waited): (&Ending, bool),
     ) -> Result<borrower::Released, Error> {
         let released = match ending {
             Ending::Unanswered(failure) => {
                 on_heap(|| self.find_fault(sent, collector, binding, failure.clone())).await.map_err(
                     |error| {
                         let hung_up =
-                            was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
+                            has_waited && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
                         if hung_up { ready::hung_up() } else { error }
                     },
                 )?

@@ -9,6 +9,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(9);
 /// The wait that a borrower aims for where it can choose when to dial. That leaves room for a link that slows down, and
 /// enough bulk to fill the handshake's round trips.
 const CHOSEN_WAIT: Duration = Duration::from_secs(6);
+/// The part of a server's proven patience that a forecast may take. The rest is for a link that slows down.
+const USED_PATIENCE: f64 = 0.75;
 /// The round trips of a cold proof that come before the key exchange, or after the request.
 const ROUND_TRIPS_OUTSIDE: u32 = 7;
 /// Those from a dial to the request in which nothing is downloaded.
@@ -55,6 +57,11 @@ impl Gauge {
     pub fn may_dial(&self, plan: Plan, round_trip: Duration) -> bool {
         let (forecast, is_for_bytes) = self.forecast(plan, round_trip);
         forecast <= CHOSEN_WAIT || !is_for_bytes
+    }
+
+    /// Whether a server that has been seen to wait for as long as `patience` could be dialled now.
+    pub fn fits(&self, plan: Plan, round_trip: Duration, patience: Duration) -> bool {
+        self.forecast(plan, round_trip).0 < patience.mul_f64(USED_PATIENCE)
     }
 
     /// How long a server that was dialled now would wait, and whether fewer bytes would shorten that.

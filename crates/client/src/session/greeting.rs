@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use blindnotary_decisions::{Error, Kind, Party};
-use blindnotary_session::borrower::{ClientValues, NotaryPoint};
+use blindnotary_session::borrower::NotaryPoint;
 use blindnotary_tls as tls;
 use blindnotary_transport::{
     Platform,
     platform::on_heap,
-    server::{ClientHello, Greeting, Said, Server, direct::refuses_terms},
+    server::{ClientHello, direct::refuses_terms},
 };
 use futures::future::OptionFuture;
 
 use super::{
     Early, Start,
     handshake::{Greeted, Handshake},
-    set_up::Dialling,
+    set_up::{Answered, Dialling, Sequel},
 };
 use crate::{fleet::notary::Phase, progress::Progress};
 
@@ -43,15 +43,18 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         context.report_in(admitted.id, Progress::Handshake);
         let terms = context.surveys.for_mode(target, mode);
         let point = dialling.notary_point().clone();
-        let (said, prepared) = match dialling {
-            Dialling::AfterSetUp(prepared) => (None, *prepared),
+        let (sequel, prepared) = match dialling {
+            Dialling::AfterSetUp(prepared) => (Sequel::Dial, *prepared),
             Dialling::BesideSetUp(begun) => {
                 admitted.beside_set_up(context, *begun, self.dial(&point, terms, is_ahead)).await?
             }
         };
-        let mut said = match said {
-            Some(said) => said,
-            None => admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, terms, is_ahead)).await?,
+        let waits_long = matches!(sequel, Sequel::DialPatient);
+        let mut said = match sequel {
+            Sequel::Greeted(said) => said,
+            Sequel::Dial | Sequel::DialPatient => {
+                admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, terms, is_ahead)).await?
+            }
         };
         if said.is_ok() {
             context.surveys.note_answer(target, terms);
@@ -69,7 +72,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         }
         let (server, greeting, client) = said?;
         admitted.check_standing(context)?;
-        Ok(Some(Greeted { server, prepared, client, greeting }))
+        Ok(Some(Greeted { server, prepared, client, greeting, waits_long }))
     }
 
     /// Greets the server. One that drops the connection may be counting the client's others, so it is dialled again alone.
@@ -78,7 +81,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         point: &NotaryPoint,
         terms: tls::Terms,
         is_ahead: bool,
-    ) -> Result<Said<(Server<'a, P>, Greeting, ClientValues)>, Error> {
+    ) -> Result<Answered<'a, P>, Error> {
         let platform = &*self.context.platform;
         let began = platform.now();
         match on_heap(|| self.dial_once(point, terms, is_ahead)).await {
@@ -98,7 +101,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         point: &NotaryPoint,
         terms: tls::Terms,
         is_ahead: bool,
-    ) -> Result<Said<(Server<'a, P>, Greeting, ClientValues)>, Error> {
+    ) -> Result<Answered<'a, P>, Error> {
         let platform = &*self.context.platform;
         // The certificate is judged at the notary's time, as the lender will judge it.
         let time_ms = self.admitted.id.time_ms();

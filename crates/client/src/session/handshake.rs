@@ -35,6 +35,8 @@ pub struct Greeted<'a, P: Platform> {
     pub prepared: borrower::Prepared,
     pub client: ClientValues,
     pub greeting: Greeting,
+    /// Whether the request is further off than some servers allow after a handshake.
+    pub waits_long: bool,
 }
 
 /// A connection whose keys exist.
@@ -47,6 +49,11 @@ pub struct Keyed<'a, P: Platform> {
 }
 
 impl<P: Platform> Keyed<'_, P> {
+    /// Whether the server is kept waiting long, and so gets the end of the handshake only with the request.
+    pub(super) fn holds_back(&self) -> bool {
+        !self.held_back.is_empty()
+    }
+
     /// In TLS 1.3: takes what the server has sent ahead of the request, and has later tickets recognised by `lengths`.
     pub(super) fn expect_tickets(&mut self, lengths: v13::TicketLengths) -> Result<(), Error> {
         while matches!(self.collector.key_exchange(), tls::KeyExchange::Tls13(_))
@@ -76,20 +83,23 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Runs the key exchange. From its first message on, the notary can test a guess.
     pub(super) async fn derive_keys(
         &self,
-        Greeted { server, prepared, client, greeting }: Greeted<'a, P>,
+        Greeted { server, prepared, client, greeting, waits_long }: Greeted<'a, P>,
         _: &Exposure,
     ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
+        let holds_back = waits_long || matches!(self.extent, Extent::Later);
         match greeting {
             Greeting::Tls12(verified) => {
-                on_heap(|| self.finish_tls12(server, prepared, client, *verified)).await
+                on_heap(|| self.finish_tls12((server, holds_back), prepared, client, *verified)).await
             }
-            Greeting::Tls13(hello) => on_heap(|| self.finish_tls13(server, prepared, client, *hello)).await,
+            Greeting::Tls13(hello) => {
+                on_heap(|| self.finish_tls13((server, holds_back), prepared, client, *hello)).await
+            }
         }
     }
 
     async fn finish_tls12(
         &self,
-        mut server: Server<'a, P>,
+        (mut server, holds_back): (Server<'a, P>, bool),
         prepared: borrower::Prepared,
         client: ClientValues,
         verified: v12::Verified,
@@ -100,14 +110,14 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         let handshake = prepared.handshake(link, client, &exchanged.exchange, self.extent);
         let (finished_record, checking) = self.admitted.notary.step(Phase::HANDSHAKE, handshake).await?;
         let flight = [&record::CHANGE_CIPHER_SPEC[..], &finished_record].concat();
-        let held_back = self.send_unless_pausing(&mut server, flight).await?;
+        let held_back = send_last_flight(&mut server, flight, holds_back).await?;
         let collector = Collector::of_tls12(exchanged);
         Ok((Keyed { server, collector, finished_record, held_back }, checking))
     }
 
     async fn finish_tls13(
         &self,
-        mut server: Server<'a, P>,
+        (mut server, holds_back): (Server<'a, P>, bool),
         prepared: borrower::Prepared,
         client: ClientValues,
         greeted: v13::Greeted,
@@ -127,25 +137,22 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
             }
             said => said?,
         };
-        let held_back = self.send_unless_pausing(&mut server, flight).await?;
+        let held_back = send_last_flight(&mut server, flight, holds_back).await?;
         let handshake = reading.handshake(link, &verified.exchange.handshake_hash, self.extent);
         let checking = notary.step(Phase::HANDSHAKE, handshake).await?;
         let collector = Collector::of_tls13(verified, None)?;
         Ok((Keyed { server, collector, finished_record: Vec::new(), held_back }, checking))
     }
+}
 
-    /// Sends the client's last flight of the handshake, or returns it if the session will pause. Stock servers
-    /// wait 50 s or more for that flight, and as little as 10 s for a request after it.
-    async fn send_unless_pausing(
-        &self,
-        server: &mut Server<'a, P>,
-        flight: Vec<u8>,
-    ) -> Result<Vec<u8>, Error> {
-        match self.extent {
-            Extent::Later => Ok(flight),
-            _ => server.send(&flight).await.map(|()| Vec::new()),
-        }
-    }
+/// Sends the client's last flight of the handshake, or returns it if the session `holds_back` that until its request.
+/// Stock servers wait 50 s or more for that flight, and as little as 10 s for a request after it.
+async fn send_last_flight<P: Platform>(
+    server: &mut Server<'_, P>,
+    flight: Vec<u8>,
+    holds_back: bool,
+) -> Result<Vec<u8>, Error> {
+    if holds_back { Ok(flight) } else { server.send(&flight).await.map(|()| Vec::new()) }
 }
 
 impl<'a, P: Platform> Session<'a, P> {

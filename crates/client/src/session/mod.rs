@@ -16,6 +16,7 @@ mod inputs;
 mod opening;
 mod order;
 mod outcome;
+mod patience;
 mod ready;
 mod set_up;
 
@@ -26,9 +27,7 @@ use blindnotary_transport::{
     platform::{along_with, on_heap},
 };
 
-use self::{
-    attestation::recording, commitment::Contents, handshake::Sealer, inputs::Sending, opening::Opening,
-};
+use self::{attestation::recording, commitment::Contents, inputs::Sending, opening::Opening};
 pub use self::{
     early::Early,
     handshake::Handshake,
@@ -63,7 +62,7 @@ impl<'a, P: Platform> Session<'a, P> {
         else {
             return Ok(Outcome::OtherMode);
         };
-        let was_ready = matches!(sealer, Sealer::Checked(_));
+        let has_waited = keyed.holds_back();
 
         // Check the notary, encrypt the request with it, and collect the encrypted response.
         let (sent, records) = on_heap(|| self.seal(&mut keyed, sealer, &sending)).await?;
@@ -80,7 +79,7 @@ impl<'a, P: Platform> Session<'a, P> {
         // Commit to the response, get the keys, and read it.
         let binding = (self.order.binding)();
         let released =
-            on_heap(|| self.release(sent, &response.collector, &binding, (&ending, was_ready))).await?;
+            on_heap(|| self.release(sent, &response.collector, &binding, (&ending, has_waited))).await?;
         let opened = self.open(&response.collector, &released, &sending.pipeline, ending.end());
         let (contents, passed) = opened.map_err(|error| ending.blame(error))?;
 

@@ -91,10 +91,12 @@ impl<'a, P: Platform> Session<'a, P> {
         mut start: Start<'a, P>,
     ) -> Result<Option<(Greeted<'a, P>, Sending<'a>)>, Error> {
         let (platform, plan) = (&*self.context.platform, start.plan());
+        let mut waits_long = false;
         loop {
             let Some(mut greeted) = on_heap(|| handshake.greet_server(start, false)).await? else {
                 return Ok(None);
             };
+            waits_long |= greeted.waits_long;
             if !self.fits_minute(plan) {
                 drop(greeted.server);
                 start = Start::Prepared(on_heap(|| self.await_set_ups(greeted.prepared)).await?.into());
@@ -107,7 +109,7 @@ impl<'a, P: Platform> Session<'a, P> {
                 let began = platform.now();
                 self.admitted.until_fit(&mut greeted.server).await?;
                 if platform.now() - began <= LONG_HOLD {
-                    return Ok(Some((greeted, sending)));
+                    return Ok(Some((Greeted { waits_long, ..greeted }, sending)));
                 }
             }
             start = Start::Prepared(greeted.prepared.into());

@@ -122,7 +122,7 @@ impl<'a, P: Platform> Ready<'a, P> {
     }
 }
 
-/// For a server that left a ready session just as its request did.
+/// For a server that left a waiting session before its request came.
 pub fn hung_up() -> Error {
     Error::new(Kind::HungUp, Party::Server, "the server hung up on a session that had waited for its request")
         .transient()

@@ -10,12 +10,14 @@ use blindnotary_decisions::Error;
 use blindnotary_session::{Plan, borrower};
 use blindnotary_transport::{
     Platform,
-    platform::{output, race},
+    platform::{on_heap, output, race},
+    server::{Greeting, Said, Server},
 };
 use futures::future::maybe_done;
 
 use super::{
     gauge::{Course, Gauge},
+    patience,
     ready::Ready,
 };
 use crate::{
@@ -74,6 +76,19 @@ impl Dialling {
     }
 }
 
+/// A server's answer to a session's hello, with the values that the hello was made from.
+pub type Answered<'a, P> = Said<(Server<'a, P>, Greeting, borrower::ClientValues)>;
+
+/// What is to be done about the server once the set-up has gone far enough.
+pub enum Sequel<'a, P: Platform> {
+    /// It has been greeted, and can wait for the rest.
+    Greeted(Answered<'a, P>),
+    /// It is dialled now, and the rest is brief enough for any server.
+    Dial,
+    /// It is dialled now, and has been seen to wait long enough in the middle of a handshake.
+    DialPatient,
+}
+
 impl<P: Platform> Admitted<P> {
     /// Runs as much of the set-up as a cold start would before its key exchange, and reports nothing.
     pub async fn set_up_enough(
@@ -83,7 +98,7 @@ impl<P: Platform> Admitted<P> {
     ) -> Result<borrower::Prepared, Error> {
         let (prepared, gauge) =
             self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?;
-        self.download_ahead(context, prepared, gauge).await
+        Ok(self.download_ahead(context, prepared, gauge, Duration::default).await?.1)
     }
 
     /// Tells the caller that this is the session from now on.
@@ -119,7 +134,7 @@ impl<P: Platform> Admitted<P> {
         &self,
         context: &Context<P>,
         (prepared, gauge): (&mut borrower::Prepared, &mut Gauge),
-        is_enough: impl Fn(&Gauge, Plan) -> bool,
+        mut is_enough: impl FnMut(&Gauge, Plan) -> bool,
     ) -> Result<(), Error> {
         let mut link = self.notary.link.clone();
         let reading = async {
@@ -151,26 +166,32 @@ impl<P: Platform> Admitted<P> {
         .await
     }
 
-    /// Downloads as much as must come before the next dial.
-    async fn download_ahead(
+    /// Downloads as much as must come before the next dial, for a server that has shown this `patience`.
+    async fn download_ahead<'a>(
         &self,
         context: &Context<P>,
         prepared: borrower::Prepared,
         mut gauge: Gauge,
-    ) -> Result<borrower::Prepared, Error> {
+        mut patience: impl FnMut() -> Duration,
+    ) -> Result<(Sequel<'a, P>, borrower::Prepared), Error> {
         if self.course(&prepared, &gauge) != Course::Download {
-            return Ok(prepared);
+            return Ok((Sequel::Dial, prepared));
         }
         let notary = &self.notary;
         let mut prepared = notary.step(Phase::SETUP, prepared.hasten(&mut notary.link.clone())).await?;
-        let is_enough = |gauge: &Gauge, plan| gauge.may_dial(plan, notary.round_trip);
+        let mut fits = move |gauge: &Gauge, plan| gauge.fits(plan, notary.round_trip, patience());
+        let is_enough = |gauge: &Gauge, plan| fits(gauge, plan) || gauge.may_dial(plan, notary.round_trip);
         self.read_until(context, (&mut prepared, &mut gauge), is_enough).await?;
-        // The linear test is still too long, and a complete set-up folds it.
-        if self.course(&prepared, &gauge) == Course::Download {
-            self.complete(prepared).await
+        let is_patient = fits(&gauge, prepared.plan());
+        drop(fits);
+        Ok(if is_patient {
+            (Sequel::DialPatient, prepared)
+        } else if self.course(&prepared, &gauge) == Course::Download {
+            // The linear test is still too long, and a complete set-up folds it.
+            (Sequel::Dial, self.complete(prepared).await?)
         } else {
-            Ok(prepared)
-        }
+            (Sequel::Dial, prepared)
+        })
     }
 
     /// Moves the rest of the bulk now.
@@ -193,14 +214,14 @@ impl<P: Platform> Admitted<P> {
         Ok(Dialling::BesideSetUp(self.begin_set_up(context, proposal).await?.into()))
     }
 
-    /// Finishes the set-up while the server is greeted. If the link proves slow, this hangs up on the
-    /// server, downloads what it must, and there is no greeting.
-    pub(super) async fn beside_set_up<T>(
+    /// Finishes the set-up while the server is greeted. If the link proves slow, this downloads what it must, and then
+    /// hangs up on the server.
+    pub(super) async fn beside_set_up<'a>(
         &self,
         context: &Context<P>,
         begun: Begun,
-        greeting: impl Future<Output = Result<T, Error>>,
-    ) -> Result<(Option<T>, borrower::Prepared), Error> {
+        greeting: impl Future<Output = Result<Answered<'a, P>, Error>>,
+    ) -> Result<(Sequel<'a, P>, borrower::Prepared), Error> {
         let mut set_up = pin!(maybe_done(self.finish_set_up(context, begun)));
         let mut greeting = Box::pin(maybe_done(greeting));
         let fails = async {
@@ -217,8 +238,11 @@ impl<P: Platform> Admitted<P> {
             }
             _ => None,
         };
-        drop(greeting);
         let (prepared, gauge) = output(set_up).await?;
-        Ok((said, self.download_ahead(context, prepared, gauge).await?))
+        if let Some(said) = said {
+            return Ok((Sequel::Greeted(said), prepared));
+        }
+        let patience = patience::try_out(async move { Some(output(greeting.as_mut()).await.ok()?.ok()?.0) });
+        on_heap(|| self.download_ahead(context, prepared, gauge, patience)).await
     }
 }
