@@ -24,7 +24,7 @@ pub struct Outgoing(u16);
 pub struct Incoming(u16);
 
 /// The sizes to which a party tops up its flights.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pace {
     /// With parcels that the other party needs soon.
     pub early: usize,
@@ -37,8 +37,11 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// For a link that is known to be slow, and should never idle. Every parcel leaves as soon as its sender waits.
+    pub const EAGER: Self = Self::even(usize::MAX);
+
     /// One size for every flight.
-    pub fn even(size: usize) -> Self {
+    pub const fn even(size: usize) -> Self {
         Self { early: size, late: size, brief: size, with_trees: size }
     }
 }
@@ -165,7 +168,7 @@ impl Channel {
 
     async fn end_flight_at(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
         self.spend(link).await?;
-        if self.spoke {
+        if self.spoke || pace == Pace::EAGER {
             self.send_bulk(link, pace).await?;
         }
         (self.flight, self.spoke, self.granted) = (0, false, 0);
