@@ -24,7 +24,7 @@ pub struct Outgoing(u16);
 pub struct Incoming(u16);
 
 /// The sizes to which a party tops up its flights.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Pace {
     /// With parcels that the other party needs soon.
     pub early: usize,
@@ -37,11 +37,8 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// For a link that is known to be slow, and should never idle. Every parcel leaves as soon as its sender waits.
-    pub const EAGER: Self = Self::even(usize::MAX);
-
     /// One size for every flight.
-    pub const fn even(size: usize) -> Self {
+    pub fn even(size: usize) -> Self {
         Self { early: size, late: size, brief: size, with_trees: size }
     }
 }
@@ -168,7 +165,7 @@ impl Channel {
 
     async fn end_flight_at(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
         self.spend(link).await?;
-        if self.spoke || pace == Pace::EAGER {
+        if self.spoke {
             self.send_bulk(link, pace).await?;
         }
         (self.flight, self.spoke, self.granted) = (0, false, 0);

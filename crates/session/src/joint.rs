@@ -115,11 +115,9 @@ impl SetUp {
         self.engine.read_on(link).await
     }
 
-    /// The notary sends all the bulk that it has, and the borrower makes room for it. Nothing else is then due, and
-    /// later bulk leaves as soon as it is made.
+    /// The notary sends all the bulk that it has, and the borrower makes room for it. Nothing else is then due.
     pub async fn hasten(self, link: &mut impl Link) -> Result<Self, Error> {
         let Self { mut engine, key_share, records, .. } = self;
-        engine.party.channel.set_pace(Pace::EAGER);
         engine.party.channel.deliver_all(link).await?;
         let (key_share, records) = key_share.settle(&mut engine, link, records).await?;
         engine.answer(link).await?;
