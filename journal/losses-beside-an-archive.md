@@ -38,3 +38,10 @@ Every signed hash in that archive is of the segments together with that piece's 
 | Try each bit against the checksum | It takes time by the square of the size: by our estimate a day for a piece of 10 MB. It mends no bad sector |
 
 Every attestation still comes back, and this release seals such an archive 20 s after its archiver starts. Test: `known_issue_an_archive_without_seals_restores_nothing_if_its_first_piece_is_lost`.
+
+## A POST's end
+
+No archive bears on these, but we looked at them with the rest.
+
+- **A misjudged end.** The borrower must commit before it can read the page, so a pause and an end have the same lengths and times. [Waiting out every pause](bugs/two-bytes-passed-for-close-notify.md) loses more proofs than it saves.
+- **A POST with no room for the marker** could go in two records. But a lender then requires the marker's answer, so a server that closed after the page would cost the proof. That trades a wait of 60 s for a loss.

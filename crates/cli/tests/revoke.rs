@@ -325,7 +325,7 @@ impl Impostor {
                         let (now_ms, leader, none) = (WallClock::default().now_ms(), 4u8, 0u8);
                         let more = Some((level, leader, now_ms, none, false));
                         let status = (2u8, name, 0u8, leader, 0u64, now_ms, 1u64 << 40, none, none, more);
-                        let is_poll = matches!(frame[head], 0 | 29);
+                        let is_poll = matches!(frame[head], 0 | 16 | 29);
                         let reply = if is_poll { canonical::encode(&status) } else { vec![0, 5] };
                         // A notary begins each try at its first key by asking which of its keys are active.
                         refusals.fetch_add(usize::from(frame[head] == 5), Relaxed);

@@ -4,6 +4,8 @@
 //! in one write. A replica that knows of an epoch opens each connection with a [`Greeting`], so a caller knows the
 //! epoch of every reply.
 
+pub(crate) mod pages;
+
 use std::{
     collections::HashMap,
     future::ready,
@@ -37,7 +39,7 @@ use crate::{
     platform,
     protocol::{
         message::{Outside, Peering, Reply, Request},
-        status::{State, Status},
+        status::State,
     },
     round_trip::RoundTrip,
 };
@@ -221,6 +223,8 @@ pub struct Remote<P: Peering = Outside> {
     backoff: Option<Arc<Backoff>>,
     /// Whether the last attempt to connect found nothing listening.
     pub refused: AtomicBool,
+    /// Whether the replica has named pages of revocations on the latest connection.
+    has_pages: AtomicBool,
 }
 
 /// A connection that is being opened.
@@ -268,6 +272,7 @@ impl<P: Peering> Remote<P> {
             round_trip,
             backoff: None,
             refused,
+            has_pages: AtomicBool::new(false),
         }
     }
 
@@ -327,9 +332,11 @@ impl<P: Peering> Remote<P> {
         let Some(epochs) = &self.epochs else { return Ok(reply) };
         connection.tell(epochs, patience).await;
         // That a replica waits is no word on the log, and the operator needs to hear it.
-        if self.is_strict
-            && !matches!(reply, Reply::Status(Status { state: State::Recovering, .. }) | Reply::Needs(_))
-        {
+        let is_no_word = match &reply {
+            Reply::Status(status) | Reply::Paged(status, ..) => status.state == State::Recovering,
+            other => matches!(other, Reply::Needs(_) | Reply::Page(_)),
+        };
+        if self.is_strict && !is_no_word {
             let epoch = connection.calls.greeting.get().and_then(|greeting| greeting.epoch());
             epochs.check(epoch).map_err(io::Error::other)?;
         }
@@ -445,6 +452,7 @@ impl<P: Peering> Remote<P> {
             let connection = Arc::new(outcome?);
             self.turn.store(turn, Relaxed);
             self.opened.fetch_add(1, Relaxed);
+            self.has_pages.store(false, Relaxed);
             *self.reached.lock() = self.address(turn).zip(Some(connection.certificate.clone()));
             Ok(self.connection.lock().insert(connection).clone())
         };

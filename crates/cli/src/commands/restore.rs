@@ -11,7 +11,6 @@ use blindnotary_log_tools::{Description, check_leftovers};
 use blindnotary_trust::{Trust, registrar_in};
 use futures::future::join_all;
 use serde_json::json;
-use tokio::time::timeout;
 
 use crate::{
     deploy::authority::{Authority, Location, mend_trust},
@@ -143,8 +142,8 @@ fn check_earlier_hosts(authority: &Authority, trust: &Trust, copies: &[Descripti
 /// Asking also adds the replicas' epochs to `seen`.
 async fn check_stopped(replicas: &[String], seen: &EpochMemory) -> Result<(), Failure> {
     let serves = async |address: &String| {
-        let status = timeout(PATIENCE, Reader::new(address, seen).status()).await;
-        matches!(status, Ok(Ok(status)) if status.state.serves())
+        let status = seen.within(PATIENCE, Reader::new(address, seen).status()).await;
+        matches!(status, Some(Ok(status)) if status.state.serves())
     };
     let serving =
         replicas.iter().zip(join_all(replicas.iter().map(serves)).await).find(|(_, serves)| *serves);

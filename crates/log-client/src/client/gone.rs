@@ -96,7 +96,7 @@ impl Survey {
         addresses.extend(Vec::from_iter(others.iter().filter(|it| !addresses.contains(it)).cloned()));
         let ask = async |address: &String| {
             let reader = Reader::new(address, &self.epochs);
-            let needs = timeout(patience, reader.needs()).await.ok()?.ok()?;
+            let needs = self.epochs.within(patience, reader.needs()).await?.ok()?;
             Some((reader, needs))
         };
         let answers = join_all(addresses.iter().map(ask)).await;
@@ -188,8 +188,9 @@ impl Survey {
     ///
     /// The word may be dated on a replica's host, whose clock would then count twice. Only the operator can tell.
     pub async fn disputed_time(&self, now_ms: u64) -> Option<u64> {
-        let ask =
-            async |(reader, _): &(Reader, Needs)| timeout(self.patience, reader.status()).await.ok()?.ok();
+        let ask = async |(reader, _): &(Reader, Needs)| {
+            self.epochs.within(self.patience, reader.status()).await?.ok()
+        };
         let waiting =
             self.replicas.iter().filter(|(_, needs)| !needs.missing.is_empty() && needs.hears_quorum);
         let statuses = join_all(waiting.map(ask)).await.into_iter().flatten();

@@ -621,10 +621,18 @@ impl LogClient {
                 pause = LONGEST_RETRY.min(2 * pause);
             }
         };
-        let outcome = timeout_at(deadline, attempts).await;
+        let needs_pages =
+            matches!(request, Request::Status | Request::Holders) || tracker.contact.lock().is_none();
+        let outcome = {
+            let attempts = std::pin::pin!(attempts);
+            match needs_pages {
+                true => tracker.epochs.pages().until(deadline, attempts).await,
+                false => timeout_at(deadline, attempts).await.ok(),
+            }
+        };
         // Nobody relies on a roster's first receipt before a restart would remember that roster.
         timeout_at(deadline, tracker.epochs.rosters().save()).await.ok();
-        outcome.unwrap_or_else(|_| {
+        outcome.unwrap_or_else(|| {
             let why = trouble.unwrap_or_else(|| "the leader didn't answer in time".into());
             Err(if self.is_reachable() { LogError::Unavailable(why) } else { self.lost() })
         })

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
 use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, Epoch, GoneWord, Origin, SessionId};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     epochs::EpochMemory,
@@ -57,7 +57,7 @@ impl Reader {
         let ask = async |address: &String| {
             let reader = Self::new(address, &epochs);
             let answer = async { Some((reader.status().await.ok()?, reader.certificate().await.ok()?)) };
-            timeout(SEARCH, answer).await.ok()?
+            epochs.within(SEARCH, answer).await?
         };
         let answers = join_all(addresses.iter().map(ask)).await;
         let mut revoked = Revoked::new(epochs.root());
@@ -303,10 +303,10 @@ impl Reader {
         await_names(std::slice::from_ref(&self.address)).await;
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let reply = match remote.call(&request, PATIENCE).await {
+            let reply = match remote.call_paged(&request, PATIENCE, false).await {
                 // A crowded replica closes the connection that has been idle longest.
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {
-                    remote.call(&request, PATIENCE).await
+                    remote.call_paged(&request, PATIENCE, false).await
                 }
                 reply => reply,
             };

@@ -115,7 +115,8 @@ impl Route {
     /// no round trip.
     pub async fn call(&self, request: &Request, patience: Duration) -> io::Result<Reply> {
         let request = self.routed(request);
-        let mut reply = pin!(self.remote.call(&request, patience).inspect_err(|_| self.forget_shown()));
+        let mut reply =
+            pin!(self.remote.call_paged(&request, patience, false).inspect_err(|_| self.forget_shown()));
         let mut objection = Box::pin(self.objection(patience));
         let reply = tokio::select! {
             biased;
@@ -214,7 +215,7 @@ impl Route {
             let request = self.routed(&request);
             self.show_confirmed().and_then(|()| self.remote.call(&request, PATIENCE)).await
         } else {
-            self.show_confirmed().and_then(|()| self.remote.probe(&request, PATIENCE)).await
+            self.show_confirmed().and_then(|()| self.remote.call_paged(&request, PATIENCE, true)).await
         };
         match &reply {
             Ok(Reply::Status(status)) if status.level < level::OLDEST => {

@@ -3,19 +3,24 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use blindnotary_trust::{Checkpoint, Cosignatures, Epoch, PledgedEpoch, RootKey};
-use tokio::sync::{Mutex, watch};
+use tokio::{
+    sync::{Mutex, watch},
+    time::Instant,
+};
 
 use super::{
     files,
     known::{Ended, Known},
     rosters::{RosterMemory, rank},
 };
-use crate::{epochs::Seats, platform::blocking};
+use crate::{epochs::Seats, platform::blocking, rpc::pages::Pages};
 
-/// The epochs of one fleet's log that a program has seen. It follows no replica of an earlier one. Clones share it.
+/// The epochs of one fleet's log that a program has seen. It follows no replica of an earlier one. Clones share it,
+/// and the pages of revocations that their replicas have sent.
 ///
 /// One that is made [from](From) a root key has no place on a disk, and lasts as long as its clones.
 #[derive(Clone)]
@@ -30,6 +35,7 @@ struct Inner {
     /// What each place has been given. Held until what was learned is on the disk.
     written: Arc<Mutex<Known>>,
     rosters: RosterMemory,
+    pages: Pages,
 }
 
 impl From<RootKey> for EpochMemory {
@@ -52,9 +58,9 @@ impl EpochMemory {
         let mut records = lists.concat();
         // A rival counts only beside an epoch that has begun.
         records.sort_by_key(|record| !record.has_begun());
-        let (known, highest, written) = Default::default();
+        let (known, highest, written, pages) = Default::default();
         let rosters = RosterMemory::open(root, places.clone());
-        let memory = Self(Arc::new(Inner { root, places, known, highest, written, rosters }));
+        let memory = Self(Arc::new(Inner { root, places, known, highest, written, rosters, pages }));
         memory.take(&records);
         // Otherwise a place is new or has gone back, and must be able to stand in for the others later.
         let known = memory.known();
@@ -72,6 +78,16 @@ impl EpochMemory {
         let state = std::env::var_os("STATE_DIRECTORY");
         let state = state.as_ref().and_then(|list| std::env::split_paths(list).next());
         state.filter(|path| path.is_absolute()).into_iter().chain([credentials.to_owned()]).collect()
+    }
+
+    pub(crate) fn pages(&self) -> &Pages {
+        &self.0.pages
+    }
+
+    /// Gives up on `work`, which asks replicas with this memory, after `patience`. It waits on while the pages of a long
+    /// list of revocations are coming.
+    pub async fn within<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        self.0.pages.until(Instant::now() + patience, work).await
     }
 
     /// The fleet's root key.

@@ -14,7 +14,7 @@ use super::{
     lost::{LostReply, LostRequest},
     mark::Mark,
     needs::Needs,
-    poll::Poll,
+    poll::{Cursor, Poll},
     status::{self, Holder, Signed, Status},
 };
 use crate::{
@@ -99,7 +99,8 @@ pub enum Request<P: Peering = Outside> {
     ReportInPool(Load, Sender, Pool),
     /// Asks any replica for the receipt of a session's entry that is on its way to the leader.
     AwaitReceipt(Entry),
-    /// [`Self::Status`], as a client of release 0.5.0 may ask for it before its first direct answer.
+    /// [`Self::Status`], as a client of release 0.5.0 may ask for it before its first direct answer. It also
+    /// carries [`Self::paged_status`].
     StatusUnless(u64, Signature),
     /// Never sent. It keeps the numbers of the variants below, as do the next two such.
     Unused17,
@@ -162,9 +163,24 @@ pub enum Request<P: Peering = Outside> {
     Demand(Vec<(TenantTag, Demand)>),
     /// How far a notary's memory has got. It is answered with the latest mark of the same life.
     Mark(Mark),
+    /// The page of the revocations that has this number. It goes only to a replica that has given [`Reply::Paged`].
+    Page(usize),
+    /// [`Self::Holders`], which may be answered with [`Reply::Paged`]. It too goes only to such a replica.
+    PagedHolders,
 }
 
 impl<P: Peering> Request<P> {
+    /// [`Self::Status`], from a caller that can fetch pages of revocations. It comes before the replica's level is known,
+    /// so it is one that earlier releases answer with their whole list.
+    pub fn paged_status() -> Self {
+        Self::StatusUnless(u64::MAX, Signature::from_bytes([0; 64]))
+    }
+
+    /// Whether it may be answered with [`Reply::Paged`].
+    pub fn takes_pages(&self) -> bool {
+        matches!(self, Self::StatusUnless(u64::MAX, _) | Self::PagedHolders)
+    }
+
     /// The commitment or attestation that it appends, if any.
     pub fn session_entry(&self) -> Option<&Entry> {
         let (Self::Append(entry) | Self::AppendSigned(entry, _)) = self else { return None };
@@ -213,6 +229,10 @@ pub enum Reply<P: Peering = Outside> {
     Path(Option<Vec<Digest>>),
     Heavy(Arc<[TenantTag]>),
     Mark(Mark),
+    /// A status without the revocations that fill whole pages, the cursor at the end of each page, and any holders that
+    /// were asked for.
+    Paged(#[serde(with = "status::wire")] Status, Vec<Cursor>, Option<Vec<Option<Holder>>>),
+    Page(Vec<Revocation>),
 }
 
 /// Why a replica can't serve a request at the moment.

@@ -4,6 +4,9 @@ use blindnotary_trust::{Digest, Revocation, canonical};
 use serde::{Deserialize, Serialize};
 use tlog_tiles::record_hash;
 
+/// How many revocations a page has. That is about 56 KB.
+pub const PAGE: usize = 512;
+
 /// Asks for a status, without the revocations that the caller has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Poll {
@@ -14,7 +17,7 @@ pub struct Poll {
 }
 
 /// Names a beginning of the log's list of revocations.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cursor {
     pub count: usize,
     /// It covers each of them, since a replica may lie, and a loss may change any part of the list.

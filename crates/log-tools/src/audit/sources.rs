@@ -45,8 +45,9 @@ impl Source {
         let ask = async {
             Ok::<_, LogError>((reader.heads().await?, reader.status().await?, reader.certificate().await?))
         };
-        let late = |_| LogError::Unavailable(format!("{}: it is silent, or recovering", reader.address()));
-        let ((head, signed), status, certificate) = timeout(replicas.patience, ask).await.map_err(late)??;
+        let late = || LogError::Unavailable(format!("{}: it is silent, or recovering", reader.address()));
+        let ((head, signed), status, certificate) =
+            replicas.epochs.within(replicas.patience, ask).await.ok_or_else(late)??;
         replicas.revoked.lock().learn(&status.revocations, status.size);
         let root = replicas.epochs.root();
         let forgery = signed.as_ref().and_then(|it| it.checkpoint.verify(&root, &it.cosignatures).err());

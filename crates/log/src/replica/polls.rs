@@ -5,8 +5,8 @@
 use std::{sync::Arc, time::Duration};
 
 use blindnotary_log_client::protocol::{
-    poll::{Cursor, Poll},
-    status::{State, Status},
+    poll::{Cursor, PAGE, Poll},
+    status::{Holder, State, Status},
 };
 use blindnotary_trust::Revocation;
 use parking_lot::Mutex;
@@ -73,6 +73,27 @@ impl Polls {
         }
     }
 
+    /// `status` with the revocations, and any `holders`. If the caller `takes_pages`, it gets only the names of those.
+    pub fn complete(&self, status: Status, holders: Option<Vec<Option<Holder>>>, takes_pages: bool) -> Reply {
+        // Read second, so that none under the status's size is missing.
+        let all = self.core.progress.borrow().head.revocations.clone();
+        let paged = if takes_pages { all.len() / PAGE * PAGE } else { 0 };
+        let status = Status { revocations: all[paged..].to_vec(), ..status };
+        match holders {
+            _ if paged > 0 => {
+                let ends = self.index.lock().of(&all).iter().skip(PAGE - 1).step_by(PAGE).copied().collect();
+                Reply::Paged(status, ends, holders)
+            }
+            Some(holders) => Reply::Holders(status, holders),
+            None => Reply::Status(status),
+        }
+    }
+
+    pub fn page(&self, number: usize) -> Reply {
+        let all = self.core.progress.borrow().head.revocations.clone();
+        Reply::Page(all.chunks(PAGE).nth(number).unwrap_or_default().to_vec())
+    }
+
     /// Polls that come within one [`LOOK`] share what the status says of the other seats.
     fn status(&self) -> Status {
         match &mut *self.recent.lock() {
@@ -91,6 +112,10 @@ struct Index {
 
 impl Index {
     fn begins_with(&mut self, list: &Arc<Vec<Revocation>>, known: Cursor) -> bool {
+        known.count.checked_sub(1).is_none_or(|last| self.of(list).get(last) == Some(&known))
+    }
+
+    fn of(&mut self, list: &Arc<Vec<Revocation>>) -> &[Cursor] {
         if !Arc::ptr_eq(&self.of, list) {
             let shared = self.of.iter().zip(list.iter()).take_while(|(old, new)| old == new).count();
             self.cursors.truncate(shared);
@@ -99,7 +124,7 @@ impl Index {
             }
             self.of = list.clone();
         }
-        known.count.checked_sub(1).is_none_or(|last| self.cursors.get(last) == Some(&known))
+        &self.cursors
     }
 }
 

@@ -14,6 +14,7 @@ use crate::harness::{CLIENTS, Cluster, Notary, deadline, until};
 
 /// The kinds of request that ask for a status, and the one that is for the leader.
 const STATUS: u8 = 0;
+const PAGED_STATUS: u8 = 16;
 const POLL: u8 = 29;
 const FORWARD: u8 = 9;
 /// The refusal that another entry is logged, the advice to wait, and an empty list of keys.
@@ -40,7 +41,7 @@ fn liar(
         canonical::encode(&(2u8, "liar", seat, state, none, now_ms, u64::MAX, none, none, more))
     };
     let answer = move |request: &[u8]| match request {
-        [STATUS | POLL, ..] => status(seat, behind.is_none()),
+        [STATUS | PAGED_STATUS | POLL, ..] => status(seat, behind.is_none()),
         [FORWARD, _, STATUS | POLL, ..] => status(behind.unwrap_or(seat), true),
         _ => {
             told.fetch_add(1, Relaxed);

@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use blindnotary_trust::{Entry, Revocation, Role, Scope, canonical::encode};
+use blindnotary_log_client::{EpochMemory, LogClient, Reader, protocol::poll::PAGE};
+use blindnotary_trust::{Entry, Revocation, Role, Scope, SecretKey, canonical::encode};
+use futures::{StreamExt, stream};
 
-use crate::harness::{Cluster, ask_raw, deadline, until};
+use crate::harness::{CLIENTS, Cluster, ask_raw, deadline, until};
 
 /// The bytes of a replica's answer to a poll by a caller that has the revocations in `known`.
 async fn poll(cluster: &Cluster, known: &[Revocation], seeks_leader: bool) -> Vec<u8> {
@@ -64,4 +66,64 @@ async fn what_only_the_last_release_asks_is_answered() {
     let kind = |reply: Option<Vec<u8>>| reply.unwrap()[0];
     assert_eq!(kind(ask_raw(&cluster.addresses[0], &caller, (STATUS_UNLESS, 1u64, last)).await), STATUS);
     assert_eq!(kind(ask_raw(&cluster.addresses[0], &caller, KEY_DIGESTS).await), NOTED);
+}
+
+/// A log of three seats, and its revocations, which fill this many pages and begin another.
+async fn log_with_pages(pages: usize) -> (Cluster, Vec<Revocation>) {
+    let cluster = Cluster::start(3).await;
+    let (_, log) = cluster.node("operator", Role::Operator);
+    let revoke = async |_| {
+        let revocation = cluster.root.sign_revocation("pod", SecretKey::generate().public(), Scope::Retired);
+        log.append(&Entry::Revocation(revocation.unwrap().into()), deadline()).await.unwrap();
+    };
+    stream::iter(0..pages * PAGE + 3).for_each_concurrent(256, revoke).await;
+    let mut all = Vec::new();
+    for seat in 0..3 {
+        let whole = |status: &blindnotary_log_client::Status| status.revocations.len() == pages * PAGE + 3;
+        all = until("it has them all", async || cluster.reader(seat).status().await.ok().filter(whole))
+            .await
+            .revocations;
+    }
+    (cluster, all)
+}
+
+fn fetched(cluster: &Cluster) -> usize {
+    (0..3).map(|seat| cluster.bytes_fetched(seat, CLIENTS) as usize).sum()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_list_of_revocations_is_fetched_once_for_all_replicas_and_questions() {
+    let (cluster, all) = log_with_pages(6).await;
+    let (before, epochs) = (fetched(&cluster), EpochMemory::from(cluster.root.key()));
+    let log = LogClient::anonymous(&cluster.addresses, &epochs);
+    for address in &cluster.addresses {
+        assert!(log.status(deadline()).await.unwrap().revocations == all);
+        assert!(Reader::new(address, &epochs).status().await.unwrap().revocations == all);
+    }
+    let census = log.census(deadline()).await.unwrap();
+    assert!(census.revocations == all && census.members.iter().any(|seat| seat.holder.is_some()));
+    // Whole lists would make ten. On a busy machine a page may be asked for again, or a status come by a detour.
+    assert!(fetched(&cluster) - before < 6 * encode(&all).len());
+
+    const STATUS: u8 = 0;
+    let whole = ask_raw(&cluster.addresses[0], &cluster.nodes[1].credentials, STATUS).await.unwrap();
+    assert!(whole.len() > encode(&all).len(), "an earlier release gets the whole list");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a backup of a log that hasn't grown fetches no list")]
+async fn known_issue_each_step_of_an_archiver_fetches_every_revocation_again() {
+    let (cluster, all) = log_with_pages(1).await;
+    let archiver =
+        blindnotary_log_tools::Archiver::new(cluster.path("archive").to_str().unwrap(), cluster.root.key());
+    let sources =
+        [blindnotary_log_tools::Source::named(Reader::new(&cluster.addresses[0], cluster.root.key()))];
+    let archiver = archiver.unwrap();
+    archiver.step(&sources).await.unwrap();
+    let before = fetched(&cluster);
+    archiver.step(&sources).await.unwrap();
+    assert!(
+        fetched(&cluster) - before < encode(&all).len(),
+        "a backup of a log that hasn't grown fetches no list"
+    );
 }

@@ -16,11 +16,7 @@ mod writers;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use blindnotary_log_client::{
-    Refusal,
-    protocol::{message::Obstacle, status::Status},
-    rpc,
-};
+use blindnotary_log_client::{Refusal, protocol::message::Obstacle, rpc};
 use blindnotary_trust::{Certificate, Entry, Role, canonical};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -131,6 +127,7 @@ impl Desk {
                     Request::Status
                         | Request::StatusUnless(..)
                         | Request::Poll(_)
+                        | Request::Page(_)
                         | Request::Peer(PeerRequest::Hello)
                 ) =>
             {
@@ -150,7 +147,7 @@ impl Desk {
                 self.core.peers.epochs.learn(&Vec::from_iter(known.records())).await;
                 Ok(Reply::Noted)
             }
-            Request::Status | Request::StatusUnless(..) | Request::Poll(_) => {
+            Request::Status | Request::StatusUnless(..) | Request::Poll(_) | Request::Page(_) => {
                 self.answer(caller, request).await
             }
             _ if self.core.caught_up.get().is_some() && self.core.peers.is_outdated() => {
@@ -194,6 +191,7 @@ impl Desk {
             Request::Status
             | Request::StatusUnless(..)
             | Request::Poll(_)
+            | Request::Page(_)
             | Request::Leader
             | Request::Heads
             | Request::Read(_)
@@ -223,6 +221,7 @@ impl Desk {
             | Request::HasErased
             | Request::Holder
             | Request::Holders
+            | Request::PagedHolders
             | Request::Reseat(_)
             | Request::UnretiredKeys(_)
             | Request::Namesakes(_)
@@ -238,10 +237,5 @@ impl Desk {
             | Request::Forwarded(..) => Err(Refusal::NotYours.into()),
             Request::Unused17 | Request::Unused21 | Request::Unused22 => Err(Refusal::Outdated.into()),
         }
-    }
-
-    /// The revocations are read second, so that none under the status's size is missing.
-    fn with_revocations(&self, status: Status) -> Status {
-        Status { revocations: self.core.progress.borrow().head.revocations.to_vec(), ..status }
     }
 }

@@ -51,10 +51,10 @@ impl Desk {
                 self.in_role(caller, &[Role::Operator])?;
                 Ok(Reply::Taken(Box::pin(self.peers.seating.reseat(&self.issuer, *record)).await))
             }
-            Request::Holders => {
-                let mut status = self.with_revocations(Box::pin(gossip::census(core)).await);
+            Request::Holders | Request::PagedHolders => {
+                let mut status = Box::pin(gossip::census(core)).await;
                 let holders = status.members.iter_mut().map(|seat| seat.holder.take()).collect();
-                Ok(Reply::Holders(status, holders))
+                Ok(self.polls.complete(status, Some(holders), request.takes_pages()))
             }
             Request::UnretiredKeys(end) => {
                 self.in_role(caller, &[Role::Operator])?;

@@ -26,8 +26,9 @@ impl Desk {
         let core = &self.core;
         match request {
             Request::Status | Request::StatusUnless(..) => {
-                Ok(Reply::Status(self.with_revocations(core.status())))
+                Ok(self.polls.complete(core.status(), None, request.takes_pages()))
             }
+            Request::Page(number) => Ok(self.polls.page(number)),
             Request::Poll(poll) => Ok(self.polls.answer(poll).await),
             // A new leader's snapshot may be all that tells a follower that its own tree differs.
             Request::Root(size)
