@@ -61,7 +61,7 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Adds 64-bit halves as integers, which wrap.
     fn add_halves(self, other: Self) -> Self;
 
-    /// Replaces each block with its hash under its tweak. The `N` registers of an item run side by side.
+    /// Replaces each block with its hash under its tweak. Up to twelve registers run side by side.
     fn hash<const N: usize>(hash: &impl HashKey, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]);
 
     /// Calls `each` with every row's number, the row, and its hashes. Those stay in registers if `each` is

@@ -1,9 +1,6 @@
 //! Builds a circuit from word arithmetic, folding constants, batching gates and assigning registers.
 
-use std::cmp::Reverse;
-
-use blindnotary_mpc::gate::MAX_BATCH;
-
+use super::schedule::schedule;
 use super::{Circuit, Gate, LANES, Op, Register, Rotations, Shuffle, Word};
 
 /// A word while a circuit is being built.
@@ -155,7 +152,7 @@ impl Builder {
         let mut registers = Registers { assigned: vec![None; self.ops.len()], free: Vec::new(), count: 0 };
         let outputs = outputs.into_iter().map(|result| registers.of(result)).collect();
         let mut ops = Vec::with_capacity(self.ops.len());
-        let (order, batches) = self.schedule();
+        let (order, batches) = schedule(&self.ops);
         for &result in order.iter().rev() {
             let to = registers.of(result);
             ops.push((to, self.ops[result].map(|operand| registers.of(operand))));
@@ -174,27 +171,6 @@ impl Builder {
             inputs: self.inputs,
             gates,
         }
-    }
-
-    /// Orders the operations as late as each can run, and returns the lengths of the batches too. An
-    /// operation's height is the most gates on a path from it, so gates of one height are independent.
-    fn schedule(&self) -> (Vec<usize>, Vec<usize>) {
-        let is_gate = |position: usize| matches!(self.ops[position], Op::Gate(_));
-        let mut heights = vec![0; self.ops.len()];
-        for (position, op) in self.ops.iter().enumerate().rev() {
-            op.map(|operand| {
-                heights[operand] = heights[operand].max(heights[position] + usize::from(is_gate(position)));
-                operand
-            });
-        }
-        let mut order: Vec<usize> = (0..self.ops.len()).collect();
-        order.sort_by_key(|&position| {
-            let wraps = matches!(self.ops[position], Op::Gate(Gate::Wrapping(..)));
-            (Reverse(heights[position]), !is_gate(position), wraps)
-        });
-        let gates: Vec<usize> = order.iter().filter(|&&op| is_gate(op)).map(|&op| heights[op]).collect();
-        let batches = gates.chunk_by(usize::eq).flat_map(|level| level.chunks(MAX_BATCH)).map(<[_]>::len);
-        (order, batches.collect())
     }
 
     fn gate(&mut self, gate: Gate<Value>) -> Value {

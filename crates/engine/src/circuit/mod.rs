@@ -6,6 +6,7 @@ mod backward;
 mod builder;
 mod forward;
 mod hmac;
+mod schedule;
 mod sha2;
 mod shuffle;
 mod word;

@@ -11,7 +11,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
-use blindnotary_crypto::{Gf128, Lanes, Prg, Tccr, Vectorized, vectorized};
+use blindnotary_crypto::{Gf128, Lanes, Prg, Secret, Tccr, Vectorized, prefetch_far, vectorized};
 use zeroize::{Zeroizing, optimization_barrier};
 
 use self::tables::Unpacked;
@@ -23,8 +23,8 @@ pub const MAX_BATCH: usize = 16;
 /// The most gates in a chain.
 pub const MAX_LEN: usize = 32;
 
-/// The lanes of the widest register.
-const WIDEST: usize = 4;
+/// The chains that vector registers take at a time. Fewer cost as much.
+pub const WIDEST: usize = 4;
 
 /// A label for each gate of a chain.
 pub type Word = [Gf128; MAX_LEN];
@@ -81,7 +81,7 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
             results[i][chain.len..].fill(Gf128::ZERO);
         }
         // Registers of one lane may be portable, and a call of their cipher is dear, so they share one.
-        let together = if L::WIDTH == 1 { MAX_BATCH } else { 1 };
+        let together = if L::WIDTH == 1 { MAX_BATCH } else { WIDEST / L::WIDTH };
         let zero = L::splat(Gf128::ZERO);
         let mut pairs = [[zero; 2]; MAX_BATCH];
         let [mut hashes, mut tweaks] = [[[zero; N]; MAX_BATCH]; 2];
@@ -91,9 +91,9 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
                 active -= 1;
             }
             for start in (0..active).step_by(together * L::WIDTH) {
-                let registers = if together == 1 { 1 } else { active };
+                let registers = if L::WIDTH == 1 { active } else { together };
                 for i in 0..registers {
-                    let at = start + i;
+                    let at = start + i * L::WIDTH;
                     let [p, q, r, s] = [0, 1, 2, 3].map(|i| inputs[at + i]);
                     let carry = L::load(&carries[at..]);
                     let a = L::gather([&p[0][step], &q[0][step], &r[0][step], &s[0][step]]);
@@ -103,7 +103,7 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
                 }
                 L::hash(side.hash(), &mut hashes[..registers], &tweaks[..registers]);
                 for i in 0..registers {
-                    let at = start + i;
+                    let at = start + i * L::WIDTH;
                     let result = L::load(&carries[at..]) ^ side.and(first + at, pairs[i], hashes[i]);
                     (result & L::load(&ripples[at..])).store(&mut carries[at..]);
                     let mut lanes = [Gf128::ZERO; WIDEST];
@@ -117,7 +117,7 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
             }
             first += active;
         }
-        if together > 1 {
+        if L::WIDTH == 1 {
             // Only then do these live in memory.
             pairs.fill([zero; 2]);
             hashes.fill([zero; N]);
@@ -135,7 +135,9 @@ pub struct Garbler {
     hash: Tccr,
     offset: Zeroizing<Gf128>,
     prg: Prg,
-    /// A random block for each gate of the batch in hand. Bits 0 and 64 are its control bits.
+    /// Random blocks, from that of the batch's first gate on. Each has the control bits of 64 gates: one in each half.
+    drawn: Secret<Gf128>,
+    /// Those of each gate of the batch in hand, as bits 0 and 64.
     controls: Zeroizing<Vec<Gf128>>,
     /// The gates before that batch.
     gates: usize,
@@ -152,6 +154,7 @@ impl Garbler {
             hash,
             offset: Zeroizing::new(offset),
             prg,
+            drawn: Vec::with_capacity(MAX_BATCH * MAX_LEN / 64 + 1).into(),
             controls: Zeroizing::new(vec![Gf128::ZERO; MAX_BATCH * MAX_LEN + WIDEST]),
             gates: 0,
             unpacked: Unpacked::new(),
@@ -163,10 +166,28 @@ impl Garbler {
     pub fn run(&mut self, chains: &[Chain], results: &mut [Word]) {
         let first = self.gates;
         let count = count(chains);
-        self.prg.fill(&mut self.controls[..count]);
+        self.draw_controls(count);
         vectorized(Chains { side: self, first, chains, results });
         self.gates += count;
         self.unpacked.pack(self.gates, &mut self.tables);
+    }
+
+    fn draw_controls(&mut self, count: usize) {
+        let skipped = self.gates % 64;
+        let unfinished = self.drawn.last().copied().filter(|_| skipped > 0);
+        self.drawn.clear();
+        self.drawn.extend(unfinished);
+        self.drawn.resize((skipped + count).div_ceil(64), Gf128::ZERO);
+        self.prg.fill(&mut self.drawn[usize::from(skipped > 0)..]);
+        let mut rest: &mut [[u64; 2]] = bytemuck::cast_slice_mut(&mut self.controls[..count]);
+        for (i, &block) in self.drawn.iter().enumerate() {
+            let first = if i == 0 { skipped } else { 0 };
+            let mut halves = bytemuck::cast::<_, [u64; 2]>(block).map(|half| half >> first);
+            for control in rest.split_off_mut(..rest.len().min(64 - first)).unwrap_or_default() {
+                *control = halves;
+                halves = [halves[0] >> 1, halves[1] >> 1];
+            }
+        }
     }
 
     /// The tables of all gates.
@@ -192,6 +213,11 @@ impl Side<6> for Garbler {
         let control = L::load(&self.controls[first - self.gates..]);
         let (output, table) = formulas::garble(inputs, hashes, L::splat(*self.offset), control);
         self.unpacked.set(first, table);
+        // The tables' memory is cold, and the cipher leaves time to fetch it.
+        let ahead = tables_len(first - self.gates + MAX_BATCH * MAX_LEN / 4);
+        prefetch_far(
+            self.tables.spare_capacity_mut().get(ahead..ahead + tables_len(L::WIDTH)).unwrap_or_default(),
+        );
         output
     }
 }

@@ -5,6 +5,7 @@ use std::ops::{BitAnd, BitXor};
 use super::aes;
 use super::field::{reduce, terms};
 use super::register::Vector;
+use crate::kernel::RoundKeys;
 use crate::{Ccr, Gf128, HashKey, Lanes, Row, Vectorized};
 
 /// Can't be named outside this file, so code meets it only inside [`run`].
@@ -52,6 +53,29 @@ impl<V: Vector> BitXor for Terms<V> {
     fn bitxor(self, Self(other): Self) -> Self {
         Self([self.0[0] ^ other[0], self.0[1] ^ other[1], self.0[2] ^ other[2]])
     }
+}
+
+/// Blocks and their tweaks.
+type Unhashed<'a, V> = (&'a mut [Register<V>], &'a [Register<V>]);
+
+/// Hashes `N` registers at a time, and returns those that are left.
+#[inline(always)]
+fn hash_by<'a, V: Vector, const N: usize>(
+    keys: &RoundKeys,
+    (blocks, tweaks): Unhashed<'a, V>,
+) -> Unhashed<'a, V> {
+    let ((blocks, left), (tweaks, their_tweaks)) = (blocks.as_chunks_mut::<N>(), tweaks.as_chunks::<N>());
+    for (blocks, tweaks) in blocks.iter_mut().zip(tweaks) {
+        let [mut inputs, mut numbers] = [[V::zeroed(); N]; 2];
+        for i in 0..N {
+            (inputs[i], numbers[i]) = (blocks[i].0, tweaks[i].0);
+        }
+        let hashes = detected!(aes::hash(keys, inputs, numbers));
+        for i in 0..N {
+            blocks[i].0 = hashes[i];
+        }
+    }
+    (left, their_tweaks)
 }
 
 impl<V: Vector> Lanes for Register<V> {
@@ -130,15 +154,9 @@ impl<V: Vector> Lanes for Register<V> {
     #[inline(always)]
     fn hash<const N: usize>(hash: &impl HashKey, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]) {
         let keys = hash.round_keys().expect("a processor with these registers has AES instructions");
-        for (blocks, tweaks) in blocks.iter_mut().zip(tweaks) {
-            let [mut inputs, mut numbers] = [[V::zeroed(); N]; 2];
-            for i in 0..N {
-                (inputs[i], numbers[i]) = (blocks[i].0, tweaks[i].0);
-            }
-            for (block, hash) in blocks.iter_mut().zip(detected!(aes::hash(keys, inputs, numbers))) {
-                block.0 = hash;
-            }
-        }
+        // Twelve registers keep the AES units full, and leave room for a round key.
+        let rest = hash_by::<V, 12>(keys, (blocks.as_flattened_mut(), tweaks.as_flattened()));
+        hash_by::<V, 1>(keys, hash_by::<V, 3>(keys, hash_by::<V, 6>(keys, rest)));
     }
 
     #[inline(always)]
