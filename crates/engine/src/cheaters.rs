@@ -102,7 +102,9 @@ impl Case {
         let keys = borrower.wires.xor(&notary.wires);
         let blocks = cipher.encrypt(&mut engine, link, &keys, &mut self.streams_of(role), 1).await?;
         let mut message = if role == Borrower { MESSAGE } else { [0; MESSAGE.len()] };
-        let (_, frozen) = engine.check_notary(link, [blocks.slice(0..1), blocks], &mut message).await?;
+        let (_, frozen) = engine
+            .check_notary(link, [0..1, 0..blocks.len()].map(|bytes| blocks.slice(bytes)), &mut message)
+            .await?;
         if role == Notary {
             frozen.seal(0).open(link).await?.check_borrower(link).await?;
             return Ok(message.to_vec());

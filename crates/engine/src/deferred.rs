@@ -7,8 +7,9 @@ mod tests;
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
 
-use crate::circuit::Circuit;
+use crate::circuit::{Blocks, Circuit};
 use crate::local::gate_results;
+use crate::passes::Pass;
 use crate::quicksilver::{MASK, PROOF, Prover, Verifier};
 use crate::supply::Seeds;
 use crate::wires::{Held, Wires, shift_keys, xor_bytes};
@@ -93,19 +94,48 @@ impl Deferred {
     pub async fn check(self, party: &mut Party, link: &mut impl Link) -> Result<Secret<u8>, Error> {
         let Side::Notary(seeds) = self.side else { unreachable!("only the notary checks") };
         let masked = party.channel.recv(link, self.circuit.results() / 8).await?;
-        // The keys are large, so a borrower that stops halfway must not leave the notary holding them.
+        // A borrower that stops halfway must not cost the notary this work.
         party.channel.await_messages(link, PROOF).await?;
-        let mut keys = seeds.keys();
-        let (results, mask) = keys.split_at_mut(self.circuit.results());
-        shift_keys(results, &masked, *party.delta);
-
-        let challenge = challenge(party, self.history, &masked);
-        let verifier = Verifier::new(mask, *party.delta, challenge);
-        let outputs = party.check_proof(link, self.circuit, [&self.inputs.keys, results], verifier).await?;
-        drop(keys);
+        let mut verifier = Verifier::unmasked(*party.delta, challenge(party, self.history, &masked));
+        let outputs = fold_keys(self.circuit, &self.inputs.keys, seeds, &masked, &mut verifier);
+        party.check_proof(link, verifier).await?;
         let opening = party.opening();
         party.recv_opening(link, opening, &[Engine::unknown(outputs).view()]).await
     }
+}
+
+/// Folds the constraints as the results' keys are made, which then never leave the cache. The mask's keys follow
+/// them. Returns the outputs' keys.
+fn fold_keys(
+    circuit: &Circuit,
+    inputs: &[Gf128],
+    seeds: Seeds,
+    mut masked: &[u8],
+    verifier: &mut Verifier,
+) -> Vec<Gf128> {
+    const AT_ONCE: usize = 512;
+    let delta = verifier.delta();
+    let mut fold = |keys: [&mut [Blocks]; 3]| verifier.bundle(keys);
+    let mut pass = Pass::new(circuit, inputs, delta, Some(&mut fold));
+    let mut keys = Secret::new(Vec::with_capacity(AT_ONCE));
+    seeds.read(|mut run| {
+        while !run.is_empty() {
+            let wanted = if masked.is_empty() { 8 * MASK } else { AT_ONCE.min(8 * masked.len()) };
+            let taken = run.split_off(..run.len().min(wanted - keys.len())).expect("it has that many");
+            assert!(!taken.is_empty(), "the mask comes last");
+            keys.extend_from_slice(taken);
+            if keys.len() == wanted
+                && let Some(masked) = masked.split_off(..wanted / 8)
+            {
+                shift_keys(&mut keys, masked, delta);
+                pass.feed(&keys);
+                keys.clear();
+            }
+        }
+    });
+    let outputs = pass.finish(&[]);
+    verifier.add_mask(&keys);
+    outputs
 }
 
 /// Covers the commitment to the results too, or the borrower could choose false ones whose errors cancel.

@@ -45,6 +45,7 @@ mod weights;
 mod wires;
 
 use std::mem::take;
+use std::ops::Range;
 
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
@@ -144,15 +145,25 @@ impl Engine {
 
     /// Opens wires to one party, which checks the other's shares against its commitments at once.
     pub async fn open(&mut self, link: &mut impl Link, to: Role, wires: Wires) -> Result<Owned, Error> {
-        let mut opening = self.party.opening();
-        let value = if self.party.role == to {
-            self.party.recv_opening(link, opening, &[wires.view()]).await?
-        } else {
-            opening.add(wires.view());
-            self.party.send_opening(opening);
-            Secret::default()
-        };
+        let value = self.open_part(link, to, &wires, 0..wires.len()).await?;
         Ok(Owned { owner: to, wires, value })
+    }
+
+    /// Like [`open`](Self::open), for some `bytes` of the wires. It returns only the value, which is empty for the other party.
+    pub async fn open_part(
+        &mut self,
+        link: &mut impl Link,
+        to: Role,
+        wires: &Wires,
+        bytes: Range<usize>,
+    ) -> Result<Secret<u8>, Error> {
+        let mut opening = self.party.opening();
+        if self.party.role == to {
+            return self.party.recv_opening(link, opening, &[wires.view_of(bytes)]).await;
+        }
+        opening.add(wires.view_of(bytes));
+        self.party.send_opening(opening);
+        Ok(Secret::default())
     }
 
     /// Opens one party's wires to the other, so that both know the value.

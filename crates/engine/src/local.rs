@@ -56,8 +56,9 @@ impl Engine {
             let results = self.hear(link, circuit.results() / 8).await?;
             let mask = self.supply.theirs.draw(MASK);
             let challenge = self.hashed_challenge(owner, public);
-            let verifier = Verifier::new(&mask, *self.party.delta, challenge);
-            let keys = self.party.check_proof(link, circuit, [&inputs.keys, &results], verifier).await?;
+            let mut verifier = Verifier::new(&mask, *self.party.delta, challenge);
+            let keys = fold_keys(circuit, [&inputs.keys, &results], &mut verifier);
+            self.party.check_proof(link, verifier).await?;
             Ok(Owned { owner, wires: Self::unknown(keys), value: Secret::default() })
         }
     }
@@ -92,18 +93,14 @@ impl Party {
         outputs
     }
 
-    /// Checks what the other party's [`send_proof`](Self::send_proof) sent. Returns the outputs' keys.
+    /// Checks what the other party's [`send_proof`](Self::send_proof) sent, once the circuit has been folded.
     pub(super) async fn check_proof(
         &mut self,
         link: &mut impl Link,
-        circuit: &Circuit,
-        keys: Planes<'_, Gf128>,
-        mut verifier: Verifier,
-    ) -> Result<Vec<Gf128>, Error> {
-        let keys = fold_keys(circuit, keys, &mut verifier);
+        verifier: Verifier,
+    ) -> Result<(), Error> {
         let proof = self.channel.recv_array(link).await?;
-        self.require(verifier.finish().accepts(&proof), "own hashing")?;
-        Ok(keys)
+        self.require(verifier.finish().accepts(&proof), "own hashing")
     }
 }
 

@@ -189,7 +189,18 @@ pub(super) struct Verifier {
 
 impl Verifier {
     pub fn new(mask_keys: &[Gf128], delta: Gf128, seed: Gf128) -> Self {
-        Self { sums: TripleSums::new(seed), delta, mask_key: lift_slice(mask_keys) }
+        let mut verifier = Self::unmasked(delta, seed);
+        verifier.add_mask(mask_keys);
+        verifier
+    }
+
+    /// For a caller that gets the mask's keys later.
+    pub fn unmasked(delta: Gf128, seed: Gf128) -> Self {
+        Self { sums: TripleSums::new(seed), delta, mask_key: Gf128::ZERO }
+    }
+
+    pub fn add_mask(&mut self, keys: &[Gf128]) {
+        self.mask_key ^= lift_slice(keys);
     }
 
     /// Draws the coefficients of later constraints from a new challenge.

@@ -131,8 +131,9 @@ pub(super) struct Seeds {
 }
 
 impl Seeds {
-    pub fn keys(self) -> Secret<Gf128> {
-        self.voucher.keys(&self.keeper)
+    /// Passes on the keys, in runs of whole bytes.
+    pub fn read(self, each: impl FnMut(&[Gf128])) {
+        self.voucher.read(&self.keeper, each);
     }
 }
 

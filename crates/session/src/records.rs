@@ -212,8 +212,9 @@ impl Records<Powers> {
             // A second record without content isn't made.
             if request.is_empty() || length > 0 {
                 let len = text_len(version, length);
-                let keystream = engine.open(link, Role::Borrower, bytes(mask_block + 1, len)).await?;
-                request.push(nonce(ContentType::ApplicationData, seq, mask_block, len, keystream.value()));
+                let start = BLOCK * (mask_block + 1);
+                let keystream = engine.open_part(link, Role::Borrower, &blocks, start..start + len).await?;
+                request.push(nonce(ContentType::ApplicationData, seq, mask_block, len, &keystream));
                 mask_block += 1 + len.div_ceil(BLOCK);
             }
         }

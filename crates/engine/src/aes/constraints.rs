@@ -19,8 +19,17 @@ use crate::{Secret, Wires};
 
 pub(super) struct SharedBlocks {
     pub wiring: Arc<Wiring>,
+    pub inputs: Wires,
+    pub round_keys: Wires,
+    /// The caller of the cipher has these too.
+    pub outputs: Arc<Wires>,
+}
+
+impl SharedBlocks {
     /// In the order of [`Bytes`].
-    pub wires: [Wires; 3],
+    pub fn wires(&self) -> [&Wires; 3] {
+        [&self.inputs, &self.round_keys, &self.outputs]
+    }
 }
 
 /// The images of a byte's bits, under a map that is linear in them.
@@ -240,11 +249,11 @@ fn fold_macs(wiring: &Wiring, wires: [&Wires; 3], bytes: Bytes<&[u8]>, prover: &
 
 impl Constraints for SharedBlocks {
     fn variables(&self) -> Vec<&Wires> {
-        self.wires.iter().collect()
+        self.wires().into()
     }
 
     fn sources(&self) -> View<'_> {
-        self.wires[1].view_of(0..self.wiring.given)
+        self.round_keys.view_of(0..self.wiring.given)
     }
 
     fn solve(&self, sources: &[u8]) -> Vec<Secret<u8>> {
@@ -252,10 +261,10 @@ impl Constraints for SharedBlocks {
     }
 
     fn fold_keys(&self, verifier: &mut Verifier) {
-        fold_keys(&self.wiring, &self.wiring.uses, self.wires.each_ref(), verifier);
+        fold_keys(&self.wiring, &self.wiring.uses, self.wires(), verifier);
     }
 
     fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) {
-        fold_macs(&self.wiring, self.wires.each_ref(), [values[0], values[1], values[2]].into(), prover);
+        fold_macs(&self.wiring, self.wires(), [values[0], values[1], values[2]].into(), prover);
     }
 }

@@ -16,6 +16,7 @@ mod tower;
 mod wiring;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use blindnotary_mpc::{Error, Link};
 
@@ -110,7 +111,7 @@ impl Cipher {
         keys: &Wires,
         streams: &mut [Stream],
         told: usize,
-    ) -> Result<Wires, Error> {
+    ) -> Result<Arc<Wires>, Error> {
         // The rounds spread what bulk is left over their own flights.
         engine.party.channel.set_pace(Pace::default());
         engine.answer(link).await?;
@@ -133,6 +134,6 @@ impl Cipher {
             let start = 16 * blocks(&longest[..i]);
             outputs.slice(start..start + 16 * stream.counters.len())
         });
-        Ok(Wires::concat(&wanted.collect::<Vec<_>>().iter().collect::<Vec<_>>()))
+        Ok(Wires::concat(&wanted.collect::<Vec<_>>().iter().collect::<Vec<_>>()).into())
     }
 }

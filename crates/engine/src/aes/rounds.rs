@@ -59,7 +59,9 @@ impl Rounds {
             announced: Vec::with_capacity(wiring.sboxes),
             blocks: SharedBlocks {
                 wiring: wiring.into(),
-                wires: [Wires::default(), given, Wires::default()],
+                inputs: Wires::default(),
+                round_keys: given,
+                outputs: Arc::default(),
             },
             joined: 0,
             stages: Stages::default(),
@@ -81,7 +83,7 @@ impl Rounds {
         mut sboxes: VecDeque<Sboxes>,
         fold: Option<Box<Fold>>,
         mut told: Option<&mut [Stream]>,
-    ) -> Result<Wires, Error> {
+    ) -> Result<Arc<Wires>, Error> {
         let role = engine.party.role;
         engine.start_checks(link).await?;
         self.plan_flights(&sboxes, fold.is_none() && role == Role::Notary);
@@ -125,7 +127,7 @@ impl Rounds {
         engine: &mut Engine,
         link: &mut impl Link,
         fold: Option<Box<Fold>>,
-    ) -> Result<Wires, Error> {
+    ) -> Result<Arc<Wires>, Error> {
         let key = engine.announce(link, &self.first_columns(self.size.rounds())).await?;
         let outputs = engine.announce(link, &self.shares[2]).await?;
         #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
@@ -136,8 +138,8 @@ impl Rounds {
         self.catch_up(engine, link).await?;
         self.add_round_key(engine, link, key).await?;
         let keys = engine.hear(link, outputs.bits.len()).await?;
-        let outputs = engine.join(outputs, keys);
-        self.blocks.wires[2] = outputs.clone();
+        let outputs = Arc::new(engine.join(outputs, keys));
+        self.blocks.outputs = Arc::clone(&outputs);
 
         let wiring = Arc::clone(&self.blocks.wiring);
         if let Some(fold) = fold {
@@ -216,7 +218,7 @@ impl Rounds {
     ) -> Result<(), Error> {
         let keys = engine.hear(link, own.bits.len()).await?;
         let firsts = engine.join(own, keys);
-        let so_far = &self.blocks.wires[1];
+        let so_far = &self.blocks.round_keys;
         let earlier = so_far.len() - self.blocks.wiring.given;
         let mut columns: Vec<Wires> = Vec::new();
         for i in 0..firsts.len() {
@@ -225,7 +227,7 @@ impl Rounds {
                 _ => so_far.slice(earlier + 4 * i..earlier + 4 * i + 4).xor(&columns[i - 1]),
             });
         }
-        self.blocks.wires[1] = Wires::concat(&[so_far].into_iter().chain(&columns).collect::<Vec<_>>());
+        self.blocks.round_keys = Wires::concat(&[so_far].into_iter().chain(&columns).collect::<Vec<_>>());
         Ok(())
     }
 
@@ -244,7 +246,7 @@ impl Rounds {
 
     /// Completes the wires of the inputs that both parties have announced.
     async fn join_inputs(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
-        let SharedBlocks { wiring, wires: [inputs, ..] } = &mut self.blocks;
+        let SharedBlocks { wiring, inputs, .. } = &mut self.blocks;
         if inputs.is_empty() {
             let [mut macs, mut keys] = self.masks.take_tags(engine, link, wiring).await?;
             *inputs = Wires { shares: vec![0; wiring.sboxes], macs: take(&mut macs), keys: take(&mut keys) };

@@ -42,7 +42,7 @@ struct Totals {
 impl Stages {
     /// The next round, whose wires must all exist.
     pub fn next<'a>(&'a mut self, blocks: &'a SharedBlocks) -> Stage<'a> {
-        self.stage(&blocks.wiring, blocks.wires.each_ref())
+        self.stage(&blocks.wiring, blocks.wires())
     }
 
     /// The last round, which must be all that is left.

@@ -58,7 +58,9 @@ fn the_fold_has_both_constraints_of_every_use_under_a_coefficient_of_its_own() {
         }
 
         let mut verifier = Verifier::new(&[Gf128::ZERO; 128], delta, seed);
-        SharedBlocks { wiring: wiring.into(), wires }.fold_keys(&mut verifier);
+        let [inputs, round_keys, outputs] = wires;
+        SharedBlocks { wiring: wiring.into(), inputs, round_keys, outputs: outputs.into() }
+            .fold_keys(&mut verifier);
         assert_eq!(verifier.finish().linear_term(Gf128::ZERO), error * delta, "{blocks} blocks");
     }
 }
