@@ -61,6 +61,12 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Adds 64-bit halves as integers, which wrap.
     fn add_halves(self, other: Self) -> Self;
 
+    /// Shifts 64-bit halves up, by fewer than 64 bits.
+    fn shift_left(self, bits: usize) -> Self;
+
+    /// Shifts 64-bit halves down, by fewer than 64 bits.
+    fn shift_right(self, bits: usize) -> Self;
+
     /// Replaces each block with its hash under its tweak. Up to twelve registers run side by side.
     fn hash<const N: usize>(hash: &impl HashKey, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]);
 
@@ -73,6 +79,21 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
 
     /// The elements that `product` stands for.
     fn reduce(product: Self::Product) -> Self;
+
+    /// The low halves of the first 2·[`Self::WIDTH`] elements, in order. Panics if there are fewer.
+    #[inline(always)]
+    fn lows_of(elements: &[Gf128]) -> Self {
+        let [evens, odds] = Self::evens_and_odds(elements);
+        evens.lows(odds)
+    }
+
+    /// Every other one of the first 2·[`Self::WIDTH`] elements, and those between. Panics if there are fewer.
+    #[inline(always)]
+    fn evens_and_odds(elements: &[Gf128]) -> [Self; 2] {
+        let (all, len) = (&elements[..2 * Self::WIDTH], 2 * Self::WIDTH);
+        let evens = Self::gather([&all[0], &all[2 % len], &all[4 % len], &all[6 % len]]);
+        [evens, Self::gather([&all[1], &all[3 % len], &all[5 % len], &all[7 % len]])]
+    }
 
     /// Like [`Self::load`], with zeros for any elements that are missing.
     #[inline(always)]

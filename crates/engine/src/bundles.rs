@@ -3,7 +3,8 @@
 //! A violated constraint on bits has the error 1. So if each constraint of a *bundle* is multiplied by a power of X of
 //! its own, below X¹²⁸, the sum's error is zero only if all hold. Those products are shifts.
 
-use blindnotary_crypto::{Gf128, Lanes, Planes, TripleSums, Vectorized, prefetch_far, vectorized, widened};
+use blindnotary_crypto::{Gf128, Lanes, Planes, TripleSums, Vectorized, prefetch_far, vectorized};
+use zeroize::Zeroizing;
 
 use crate::circuit::{Blocks, LANES};
 
@@ -20,64 +21,100 @@ pub(super) const fn power(position: usize) -> Gf128 {
 
 const FIRST_POWERS: [Gf128; COLUMNS] = [power(0), power(1), power(2), power(3)];
 
-/// The sum of each constraint's tag times its [`power`].
-pub(super) fn sum(tags: &[Blocks]) -> Gf128 {
-    assert!(tags.len() <= GATES, "each constraint has a power of its own");
-    let rows: &[[u64; 2 * COLUMNS]] = bytemuck::cast_slice(tags);
-    // What stays in each half, and what leaves it.
-    let parts = widened(
-        #[inline(always)]
-        || {
-            let mut parts = [[0; 2 * COLUMNS]; 2];
-            for (shift, row) in rows.iter().enumerate() {
-                for (half, &bits) in row.iter().enumerate() {
-                    parts[0][half] ^= bits << shift;
-                    parts[1][half] ^= bits >> 1 >> (63 - shift);
-                }
-            }
-            parts
-        },
-    );
-    const POWERS: [Gf128; 2 * COLUMNS] = {
-        let ([a, b, c, d], up) = (FIRST_POWERS, Gf128(1 << 64));
-        [a, b, c, d, a.mul_const(up), b.mul_const(up), c.mul_const(up), d.mul_const(up)]
-    };
-    blindnotary_crypto::dot(&bytemuck::cast::<_, [Gf128; 2 * COLUMNS]>(parts), &POWERS)
-}
+/// A sum of tags times their [`power`]s. Each column has what stays in its tags' halves, and what leaves them.
+struct Shifted<L>([[L; 2]; COLUMNS]);
 
-/// Adds a bundle to the sums as one triple. It overwrites each a.
-pub(super) fn add(sums: &mut TripleSums, [a, b, c]: [&mut [Blocks]; 3]) {
-    vectorized(Multiply(a.as_flattened_mut(), b.as_flattened()));
-    sums.add([&[sum(a)], &[Gf128::ONE], &[sum(c)]]);
-}
-
-/// Multiplies each of the first tags by one of the second.
-struct Multiply<'a>(&'a mut [Gf128], &'a [Gf128]);
-
-impl Vectorized for Multiply<'_> {
-    type Output = ();
+impl<L: Lanes> Shifted<L> {
+    const ROWS: usize = GATES * LANES / COLUMNS;
 
     #[inline(always)]
-    fn run<L: Lanes>(self) {
-        let Self(a, b) = self;
-        if !L::CHEAP_PRODUCTS
-            && let (Some(a), Some(b)) = (a.first_chunk_mut(), b.first_chunk())
-        {
-            const { assert!(Planes::LEN == GATES * LANES) };
-            return *a = (Planes::new(*a) * Planes::new(*b)).elements();
+    fn new() -> Self {
+        Self([[L::splat(Gf128::ZERO); 2]; COLUMNS])
+    }
+
+    /// What leaves is kept in the top of each half, since not every register can shift by 64.
+    #[inline(always)]
+    fn add(&mut self, row: usize, column: usize, tags: L) {
+        let [stays, leaves] = self.0[column];
+        self.0[column] = [stays ^ tags.shift_left(row), leaves ^ tags.shift_right(Self::ROWS - row)];
+    }
+
+    #[inline(always)]
+    fn total(&self) -> Gf128 {
+        const UP: Gf128 = Gf128(1 << 64);
+        const RAISED: [Gf128; COLUMNS] =
+            [UP, power(1).mul_const(UP), power(2).mul_const(UP), power(3).mul_const(UP)];
+        let mut sum = L::NOTHING;
+        for column in (0..COLUMNS).step_by(L::WIDTH) {
+            let [stays, leaves] = self.0[column];
+            sum = sum
+                ^ stays.times(L::load(&FIRST_POWERS[column..]))
+                ^ leaves.shift_right(64 - Self::ROWS).times(L::load(&RAISED[column..]));
         }
-        for (a, b) in a.chunks_exact_mut(L::WIDTH).zip(b.chunks_exact(L::WIDTH)) {
-            L::reduce(L::load(a).times(L::load(b))).store(a);
-        }
+        L::reduce(sum).total()
     }
 }
 
+#[inline(always)]
+fn rows(tags: &[Blocks]) -> &[[Gf128; COLUMNS]] {
+    assert!(tags.len() <= GATES, "each constraint has a power of its own");
+    tags.as_flattened().as_chunks().0
+}
+
+/// The sum of each constraint's tag times its [`power`].
+pub(super) struct Sum<'a>(pub &'a [Blocks]);
+
+impl Vectorized for Sum<'_> {
+    type Output = Gf128;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> Gf128 {
+        let mut sum = Shifted::<L>::new();
+        for (row, tags) in rows(self.0).iter().enumerate() {
+            for column in (0..COLUMNS).step_by(L::WIDTH) {
+                sum.add(row, column, L::load(&tags[column..]));
+            }
+        }
+        sum.total()
+    }
+}
+
+/// The [`Sum`] of the products of two tags.
+struct SumProducts<'a>([&'a [Blocks]; 2]);
+
+impl Vectorized for SumProducts<'_> {
+    type Output = Gf128;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> Gf128 {
+        let [a, b] = self.0;
+        if !L::CHEAP_PRODUCTS
+            && let (Ok(a), Ok(b)) = (a.as_flattened().try_into(), b.as_flattened().try_into())
+        {
+            let products = Zeroizing::new((Planes::new(a) * Planes::new(b)).elements());
+            return vectorized(Sum(products.as_chunks().0));
+        }
+        let mut sum = Shifted::<L>::new();
+        for (row, (a, b)) in rows(a).iter().zip(rows(b)).enumerate() {
+            for column in (0..COLUMNS).step_by(L::WIDTH) {
+                sum.add(row, column, L::reduce(L::load(&a[column..]).times(L::load(&b[column..]))));
+            }
+        }
+        sum.total()
+    }
+}
+
+/// Adds a bundle to the sums as one triple.
+pub(super) fn add(sums: &mut TripleSums, [a, b, c]: [&[Blocks]; 3]) {
+    sums.add([&[vectorized(SumProducts([a, b]))], &[Gf128::ONE], &[vectorized(Sum(c))]]);
+}
+
 /// For a bundle's coefficient and the MACs of each a and b: gives its term of A0, and appends the truncated weights that
-/// each a and b have in A1.
+/// each a and b have in A1, as the halves of a block.
 pub(super) struct Weigh<'a> {
     pub chi: Gf128,
     pub macs: [&'a [Blocks]; 2],
-    pub weights: &'a mut Vec<[[u64; 2]; LANES]>,
+    pub weights: &'a mut Vec<Blocks>,
 }
 
 impl Vectorized for Weigh<'_> {
@@ -104,7 +141,7 @@ impl Vectorized for Weigh<'_> {
                     coefficients[column] = times_x(chi);
                 }
             }
-            weights.push(bytemuck::cast(truncated));
+            weights.push(truncated);
         }
         L::reduce(products).total()
     }
@@ -135,22 +172,25 @@ mod tests {
         for gates in 1..=GATES {
             let ([a, b], chi) = ([(); 2].map(|()| prg.blocks(gates * LANES)), prg.block());
             let powers = Vec::from_iter((0..a.len()).map(power));
-            assert_eq!(sum(a.as_chunks().0), dot(&a, &powers));
+            assert_eq!(
+                [portably(Sum(a.as_chunks().0)), vectorized(Sum(a.as_chunks().0))],
+                [dot(&a, &powers); 2]
+            );
 
             let products = Vec::from_iter(a.iter().zip(&b).map(|(&a, &b)| a * b));
             let weights = (0..a.len()).map(|i| [b[i], a[i]].map(|mac| (chi * powers[i] * mac).0 as u64));
-            let ([mut portable, mut best], macs) =
-                ([a.clone(), a.clone()], [a.as_chunks().0, b.as_chunks().0]);
-            portably(Multiply(&mut portable, &b));
-            vectorized(Multiply(&mut best, &b));
-            assert!(portable == products && best == products);
+            let macs = [a.as_chunks().0, b.as_chunks().0];
+            assert_eq!(
+                [portably(SumProducts(macs)), vectorized(SumProducts(macs))],
+                [dot(&products, &powers); 2]
+            );
             let [mut portable, mut best] = [Vec::new(), Vec::new()];
             let terms = [
                 portably(Weigh { chi, macs, weights: &mut portable }),
                 vectorized(Weigh { chi, macs, weights: &mut best }),
             ];
             assert_eq!(terms, [chi * dot(&products, &powers); 2]);
-            assert!(portable == best && weights.eq(best.into_flattened()));
+            assert!(portable == best && weights.map(bytemuck::cast::<_, Gf128>).eq(best.into_flattened()));
         }
     }
 }

@@ -3,14 +3,14 @@
 
 use std::mem::take;
 
-use blindnotary_crypto::{Gf128, Secret, prefetch_far, widened, wipe};
+use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, prefetch_far, vectorized, wipe};
 
 use crate::check::Tested;
 use crate::circuit::{Blocks, Circuit, LANES, Source};
 use crate::passes::{Pass, fold_keys};
 use crate::quicksilver::{Prover, Verifier};
 use crate::transfer::Transfer;
-use crate::weights::{Packed, Sealer, WIDTH, add_packed, chosen, hashed};
+use crate::weights::{Packed, Sealer, WIDTH, add_packed, hashed};
 use crate::wires::{View, Wires, lowest_bits};
 
 /// What a party keeps of the labels of a circuit's gates.
@@ -53,7 +53,7 @@ impl Colouring {
         labels.iter().for_each(|labels| bits.extend(lowest_bits(labels).to_le_bytes()));
         match &mut self.side {
             Side::Garbler(sealer) => {
-                sealer.seal(labels.as_flattened(), &[], pads);
+                sealer.seal(labels.as_flattened(), None, pads);
                 *sum = sealer.sum;
             }
             Side::Evaluator(transfer) => *sum ^= hashed(transfer, labels.as_flattened()),
@@ -97,35 +97,54 @@ impl Tested for Gates {
         // The pads become the parcel where they lie.
         let mut parcel = take(&mut *self.colours.pads);
         let (for_inputs, for_results) = parcel.split_at_mut(self.inputs.len());
-        let for_results = for_results.as_chunks_mut::<{ LANES / 8 }>().0;
         let mut on_inputs = Secret::new(vec![[0; LANES]; self.inputs.len() * 8 / LANES]);
-        widened(
-            #[inline(always)]
-            || {
-                self.circuit.pull_back(
-                    &weights,
-                    #[inline(always)]
-                    |source, weights| match source {
-                        Source::Input(index) => on_inputs[index] = *weights,
-                        Source::Constant(value) => prover.add_terms(of_constant(weights, value)),
-                        Source::Result(number) => {
-                            prefetch_far(&for_results[number.saturating_sub(8)]);
-                            add_packed(weights, &mut for_results[number]);
-                        }
-                    },
-                );
-            },
-        );
+        let for_results = for_results.as_chunks_mut().0;
+        prover.add_terms(vectorized(PullBack {
+            circuit: self.circuit,
+            weights: &weights,
+            on_inputs: &mut on_inputs,
+            for_results,
+        }));
         let mut sealed = Vec::with_capacity(for_inputs.len());
-        sealer.seal(&self.inputs.keys, on_inputs.as_flattened(), &mut sealed);
+        sealer.seal(&self.inputs.keys, Some(on_inputs.as_flattened()), &mut sealed);
         for_inputs.copy_from_slice(&sealed);
         parcel
     }
 }
 
-/// A constant word's term in A1.
-fn of_constant(weights: &[u64; LANES], value: u32) -> u64 {
-    let mut packed = [[0; WIDTH]; LANES / 8];
-    add_packed(weights, &mut packed);
-    chosen(&packed, &value.to_le_bytes())
+/// From the constraints' weights, sets those of the inputs and adds those of the results. Gives the constants' terms
+/// in A1.
+struct PullBack<'a> {
+    circuit: &'a Circuit,
+    weights: &'a [Blocks],
+    on_inputs: &'a mut [[u64; LANES]],
+    for_results: &'a mut [[Packed; LANES / 8]],
+}
+
+impl Vectorized for PullBack<'_> {
+    type Output = u64;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> u64 {
+        let Self { circuit, weights, on_inputs, for_results } = self;
+        let mut terms = 0;
+        circuit.pull_back::<L>(
+            weights,
+            #[inline(always)]
+            |source, weights| match source {
+                Source::Input(index) => on_inputs[index] = bytemuck::cast(*weights),
+                Source::Constant(value) => {
+                    let weights: &[u64; LANES] = bytemuck::cast_ref(weights);
+                    for (lane, weight) in weights.iter().enumerate() {
+                        terms ^= weight & u64::from(value >> lane & 1).wrapping_neg();
+                    }
+                }
+                Source::Result(number) => {
+                    prefetch_far(&for_results[number.saturating_sub(8)]);
+                    add_packed::<L>(weights.as_chunks().0, &mut for_results[number]);
+                }
+            },
+        );
+        terms
+    }
 }

@@ -12,13 +12,6 @@ pub(super) fn pack<const WIDTH: usize>(values: [u64; 8], packed: &mut Vec<u8>) {
     packed.extend_from_slice(&bytemuck::bytes_of(&words)[..WIDTH]);
 }
 
-/// One bit of each of eight bytes.
-#[inline(always)]
-pub(super) fn plane(bytes: [u8; 8], bit: usize) -> u8 {
-    ((u64::from_le_bytes(bytes) >> bit & 0x0101_0101_0101_0101).wrapping_mul(0x0102_0408_1020_4080) >> 56)
-        as u8
-}
-
 /// Eight copies of each bit.
 #[inline(always)]
 pub(super) fn widen(bits: u8) -> u64 {

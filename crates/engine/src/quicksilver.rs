@@ -8,7 +8,7 @@ use blindnotary_crypto::{Gf128, Lanes, Prg, TripleSums, Vectorized, dot, lift, v
 use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-use super::bundles::{self, Weigh};
+use super::bundles::{self, Sum, Weigh};
 use super::wires::Held;
 use crate::circuit::{Blocks, LANES};
 
@@ -122,17 +122,17 @@ impl Prover {
         *self.sums.coefficients() = Prg::new(seed);
     }
 
-    /// Folds a bundle of constraints on bits, whose a and b have these values. It uses up the MACs.
+    /// Folds a bundle of constraints on bits, whose a and b have these values. It uses up the MACs of each c.
     pub fn bundle(&mut self, [a, b, c]: [&mut [Blocks]; 3], values: &[[u32; 2]]) {
         vectorized(LinearTerms([a, b], c, values));
         bundles::add(&mut self.sums, [a, b, c]);
     }
 
     /// Like [`weigh`](Self::weigh), for a bundle. It appends the truncated weights of a and b in each lane.
-    pub fn weigh_bundle(&mut self, [a, b, c]: [&[Blocks]; 3], weights: &mut Vec<[[u64; 2]; LANES]>) {
+    pub fn weigh_bundle(&mut self, [a, b, c]: [&[Blocks]; 3], weights: &mut Vec<Blocks>) {
         let chi = self.sums.coefficients().block();
         self.a0 ^= vectorized(Weigh { chi, macs: [a, b], weights });
-        self.a1 ^= chi * bundles::sum(c);
+        self.a1 ^= chi * vectorized(Sum(c));
     }
 
     /// Folds constraints on field elements. Returns the weights of each a and each b in A1.
@@ -218,9 +218,9 @@ impl Verifier {
         self.sums.add(keys);
     }
 
-    /// Folds a bundle of constraints on bits. It uses up the keys.
-    pub fn bundle(&mut self, keys: [&mut [Blocks]; 3]) {
-        bundles::add(&mut self.sums, keys);
+    /// Folds a bundle of constraints on bits.
+    pub fn bundle(&mut self, [a, b, c]: [&mut [Blocks]; 3]) {
+        bundles::add(&mut self.sums, [a, b, c]);
     }
 
     pub fn finish(mut self) -> Expected {

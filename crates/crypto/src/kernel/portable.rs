@@ -118,6 +118,16 @@ impl Lanes for Lane {
     }
 
     #[inline(always)]
+    fn shift_left(self, bits: usize) -> Self {
+        Self(self.0 << bits as u32)
+    }
+
+    #[inline(always)]
+    fn shift_right(self, bits: usize) -> Self {
+        Self(self.0 >> bits as u32)
+    }
+
+    #[inline(always)]
     fn hash<const N: usize>(hash: &impl HashKey, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]) {
         let blocks = blocks.as_flattened_mut();
         let tweaks = tweaks.as_flattened();

@@ -268,7 +268,7 @@ impl Tested for AtPoint {
         let weights = on_a.iter().zip(on_b).flat_map(|(&a, &b)| [a, b]);
         let weights = weights.flat_map(|weight| SUBFIELD.basis.map(|element| truncate(weight * element)));
         let mut packed = Vec::with_capacity(self.choices.len());
-        sealer.seal(&self.choices.keys, &Secret::new(weights.collect()), &mut packed);
+        sealer.seal(&self.choices.keys, Some(&Secret::new(weights.collect())), &mut packed);
         packed
     }
 }

@@ -3,12 +3,11 @@
 use std::cell::OnceCell;
 
 use blindnotary_crypto::{Gf128, Lanes, Planes, Vectorized, prefetch_after};
-use bytemuck::cast;
+use bytemuck::{Pod, Zeroable, cast};
 use zeroize::Zeroizing;
 
 use super::linear::{Linear, rows, unmix_column};
 use crate::Secret;
-use crate::circuit::OnLine;
 
 /// Uses folded at a time, which keeps the working set in the first-level cache. Each has at most four S-boxes.
 pub(super) const CHUNK: usize = 16;
@@ -288,7 +287,9 @@ impl Vectorized for LiftValues<'_> {
 }
 
 /// The truncated weights of a byte's wires.
-pub(super) type Weights = OnLine<[u64; 8]>;
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(super) struct Weights(pub [u64; 8]);
 
 /// The weight of each bit of a byte in each lane. Weights flow from a step's result to its operand, so these
 /// operations are the transposes of those on [`Sliced`].

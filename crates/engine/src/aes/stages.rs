@@ -11,16 +11,13 @@ use super::constraints::{Lifted, Lifting, PLAIN, SharedBlocks, chunks, fold_keys
 use super::lift::{CHUNK, WeighBits, Weights};
 use super::wiring::{Byte, Round, Sbox, Use, Wiring};
 use crate::check::{Rest, Tested};
-use crate::circuit::OnLine;
 use crate::packing::widen;
 use crate::quicksilver::{Prover, Verifier};
 use crate::weights::{Packed, Sealer};
 use crate::wires::{View, viewed_len};
 use crate::{Secret, Wires};
 
-const NONE: Weights = OnLine([0; 8]);
-/// Bytes whose weights are sealed at a time.
-const SEALED: usize = 32;
+const NONE: Weights = Weights([0; 8]);
 
 #[derive(Default)]
 pub(super) struct Stages {
@@ -105,14 +102,9 @@ impl Tested for Stage<'_> {
         }
 
         let Totals { inputs, next, round_keys } = &*self.totals;
-        let mut flat = Secret::new(vec![[0; 8]; SEALED]);
         let mut packed = Vec::with_capacity(viewed_len(&self.choices));
         for (wires, weights) in self.choices.iter().zip([inputs, round_keys, next]) {
-            assert_eq!(wires.shares.len(), weights.len(), "every wire has a weight");
-            for (keys, weights) in wires.keys.chunks(8 * SEALED).zip(weights.chunks(SEALED)) {
-                flat.iter_mut().zip(weights).for_each(|(flat, weights)| *flat = weights.0);
-                sealer.seal(keys, flat.as_flattened(), &mut packed);
-            }
+            sealer.seal(wires.keys, Some(bytemuck::cast_slice(weights)), &mut packed);
         }
         packed
     }
@@ -203,8 +195,8 @@ impl Totals {
 #[inline(always)]
 fn add(total: &mut Weights, weights: &Weights) {
     let mut sum = total.0;
-    for bit in 0..8 {
-        sum[bit] ^= weights.0[bit];
+    for (sum, weight) in sum.iter_mut().zip(weights.0) {
+        *sum ^= weight;
     }
     total.0 = sum;
 }

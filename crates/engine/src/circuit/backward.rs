@@ -1,11 +1,15 @@
 //! The transpose of a circuit's run, which moves weights from its constraints to its committed wires.
 
-use blindnotary_crypto::{Secret, prefetch_far};
+use blindnotary_crypto::{Gf128, Lanes, Secret, prefetch_far};
+use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::{Circuit, Gate, LANES, OnLine, Op};
+use super::{Blocks, Circuit, Gate, LANES, OnLine, Op};
 
-/// A truncated weight for each wire of a word.
-pub type Weights = [u64; LANES];
+/// A truncated weight for each wire of a word, two to a block.
+pub type Weights = [Gf128; PAIRS];
+
+const PAIRS: usize = LANES / 2;
+const NONE: Weights = [Gf128::ZERO; PAIRS];
 
 /// A word from which every other follows linearly.
 #[derive(Clone, Copy)]
@@ -19,75 +23,102 @@ pub enum Source {
 }
 
 #[inline(always)]
-fn add(totals: &mut [u64], weights: &[u64]) {
-    totals.iter_mut().zip(weights).for_each(|(total, weight)| *total ^= weight);
+fn add<L: Lanes>(totals: &mut [Gf128], weights: L) {
+    (L::load(totals) ^ weights).store(totals);
+}
+
+/// A register of weights from this lane on.
+#[inline(always)]
+fn window<L: Lanes>(row: &[Weights], lane: usize) -> L {
+    let mut pairs = [Gf128::ZERO; 4];
+    cast_slice_mut(&mut pairs[..L::WIDTH])
+        .copy_from_slice(&cast_slice::<_, u64>(row)[lane..][..2 * L::WIDTH]);
+    L::load(&pairs)
 }
 
 impl Circuit {
-    /// Takes the weights of a and b in each lane of every gate's [constraint](Gate::constraint). Passes on weights for
-    /// the sources that give the same weighted sum.
+    /// Takes the weights of a and b in each lane of every gate's [constraint](Gate::constraint), as that block's
+    /// halves. Passes on weights for the sources that give the same weighted sum.
     #[inline(always)]
-    pub fn pull_back(&self, weights: &[[[u64; 2]; LANES]], mut each: impl FnMut(Source, &Weights)) {
-        let mut registers = Secret::new(vec![OnLine([0; LANES]); self.registers]);
-        let registers = &mut registers[..];
-        // A word of zeros, and then room for two.
-        let mut row = Secret::new(vec![OnLine([0; 3 * LANES])]);
-        let row = &mut row[0].0;
+    pub fn pull_back<L: Lanes>(&self, weights: &[Blocks], mut each: impl FnMut(Source, &Weights)) {
+        let mut registers = Secret::new(vec![OnLine(NONE); self.registers]);
+        // The first row is a word of zeros, and then room for two. The second is room for one, and then zeros.
+        let mut rows = Secret::new(vec![OnLine([[NONE; 3]; 2])]);
+        let (registers, [rotated, carried]) = (&mut registers[..], &mut rows[0].0);
         let mut gates = self.gates;
         for &(to, op) in self.ops.iter().rev() {
-            let mut weight = std::mem::replace(&mut registers[usize::from(to)].0, [0; LANES]);
+            let to = usize::from(to);
             let source = match op.map(usize::from) {
-                Op::Input(index) => Source::Input(index as usize),
-                Op::Constant(value) => Source::Constant(value),
+                Op::Input(index) => Some(Source::Input(index as usize)),
+                Op::Constant(value) => Some(Source::Constant(value)),
                 Op::Xor(a, b) => {
-                    add(&mut registers[a].0, &weight);
-                    add(&mut registers[b].0, &weight);
-                    continue;
+                    for at in (0..PAIRS).step_by(L::WIDTH) {
+                        let weight = L::load(&registers[to].0[at..]);
+                        add(&mut registers[a].0[at..], weight);
+                        add(&mut registers[b].0[at..], weight);
+                    }
+                    None
                 }
                 Op::Shuffle(a, shuffle) => {
+                    let [weights, totals] = registers.get_disjoint_mut([to, a]).expect("they differ");
+                    let [weights, totals] =
+                        [weights, totals].map(|word| cast_slice_mut::<_, u64>(&mut word.0));
                     for [source, to] in self.shuffles[usize::from(shuffle)].moves() {
-                        add(&mut registers[a].0[source], &weight[to]);
+                        totals[source]
+                            .iter_mut()
+                            .zip(&weights[to])
+                            .for_each(|(total, weight)| *total ^= weight);
                     }
-                    continue;
+                    None
                 }
                 Op::Rotations(a, rotations) => {
-                    row[LANES..2 * LANES].copy_from_slice(&weight);
-                    row[2 * LANES..].copy_from_slice(&weight);
-                    let [p, q, r] = rotations.starts();
-                    for (lane, total) in registers[a].0.iter_mut().enumerate() {
-                        let end = 2 * LANES + lane;
-                        *total ^= row[end - p] ^ row[end - q] ^ row[end - r];
+                    for at in (0..PAIRS).step_by(L::WIDTH) {
+                        let weight = L::load(&registers[to].0[at..]);
+                        weight.store(&mut rotated[1][at..]);
+                        weight.store(&mut rotated[2][at..]);
                     }
-                    continue;
+                    let [p, q, r] = rotations.starts();
+                    for at in (0..PAIRS).step_by(L::WIDTH) {
+                        let end = 2 * (LANES + at);
+                        let sum = window::<L>(rotated, end - p)
+                            ^ window(rotated, end - q)
+                            ^ window(rotated, end - r);
+                        add(&mut registers[a].0[at..], sum);
+                    }
+                    None
                 }
                 Op::Gate(gate) => {
                     gates -= 1;
                     // Processors foresee a backward pass over so much memory badly.
-                    prefetch_far(&weights[gates.saturating_sub(8)..][..1]);
+                    prefetch_far(&weights[gates.saturating_sub(8)]);
                     let (Gate::And(a, b) | Gate::Carries(a, b, _) | Gate::Wrapping(a, b)) = gate;
                     // A wrapping sum's output has both operands and the carries. Its top lane has no a or b, but their
                     // weights are multiples of each other's MACs, which are zero.
-                    let through = if let Gate::Wrapping(..) = gate { u64::MAX } else { 0 };
-                    let [mut on_a, mut on_b] = [[0; LANES]; 2];
-                    let mut carried = [0; LANES + 1];
-                    for (lane, &[of_a, of_b]) in weights[gates].iter().enumerate() {
-                        let on_output = weight[lane] & through;
-                        (on_a[lane], on_b[lane]) = (of_a ^ on_output, of_b ^ on_output);
-                        carried[lane] = of_a ^ of_b ^ on_output;
-                        weight[lane] ^= on_output;
+                    let wraps = L::splat(Gf128(if let Gate::Wrapping(..) = gate { u128::MAX } else { 0 }));
+                    for at in (0..PAIRS).step_by(L::WIDTH) {
+                        let [evens, odds] = L::evens_and_odds(&weights[gates][2 * at..]);
+                        let (on_a, on_b) = (evens.lows(odds), evens.highs(odds));
+                        let on_output = L::load(&registers[to].0[at..]) & wraps;
+                        add(&mut registers[to].0[at..], on_output);
+                        add(&mut registers[a].0[at..], on_a ^ on_output);
+                        add(&mut registers[b].0[at..], on_b ^ on_output);
+                        (on_a ^ on_b ^ on_output).store(&mut carried[0][at..]);
                     }
-                    add(&mut registers[a].0, &on_a);
-                    add(&mut registers[b].0, &on_b);
                     if let Gate::Carries(_, _, into) = gate {
-                        registers[into].0[0] ^= carried[0];
+                        registers[into].0[0].0 ^= u128::from(carried[0][0].0 as u64);
                     }
                     if !matches!(gate, Gate::And(..)) {
-                        add(&mut weight, &carried[1..]);
+                        for at in (0..PAIRS).step_by(L::WIDTH) {
+                            add(&mut registers[to].0[at..], window::<L>(carried, 2 * at + 1));
+                        }
                     }
-                    Source::Result(gates)
+                    Some(Source::Result(gates))
                 }
             };
-            each(source, &weight);
+            if let Some(source) = source {
+                each(source, &registers[to].0);
+            }
+            registers[to].0 = NONE;
         }
     }
 }

@@ -13,7 +13,7 @@ mod word;
 
 use blindnotary_crypto::Secret;
 
-pub use self::backward::{Source, Weights};
+pub use self::backward::Source;
 pub use self::builder::{Builder, Value};
 pub use self::forward::{Batch, Run};
 pub use self::sha2::Hash;

@@ -177,7 +177,7 @@ impl Tested for Short<'_> {
         let keys = self.choices().into_iter().flat_map(|wires| wires.keys.chunks(BITS));
         for (weight, keys) in totals.iter_mut().zip(keys) {
             by_bit.fill_with(|| truncate(std::mem::replace(weight, weight.mul_x())));
-            sealer.seal(keys, &*by_bit, &mut packed);
+            sealer.seal(keys, Some(&*by_bit), &mut packed);
         }
         packed
     }

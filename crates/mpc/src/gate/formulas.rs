@@ -34,14 +34,19 @@ pub(super) fn tweaks<L: Lanes, const N: usize>(first: usize) -> [L; N] {
     tweaks
 }
 
-/// The linear function of the input labels that the control bits choose, without the colours' part.
+/// The two linear functions of the input labels that the control bits choose from.
 #[inline(always)]
-fn controlled<L: Lanes>(a: L, b: L, control: [L; 2]) -> L {
+fn functions<L: Lanes>(a: L, b: L) -> [L; 2] {
     // (A0 ^ B1, A1 ^ B0)
     let crossed = a ^ b.highs(b).lows(b);
     let low = crossed.lows(crossed);
     let high = crossed.highs(crossed);
-    (a ^ high).lows(low) & control[0] ^ low.highs(high ^ b) & control[1]
+    [(a ^ high).lows(low), low.highs(high ^ b)]
+}
+
+#[inline(always)]
+fn controlled<L: Lanes>([first, second]: [L; 2], control: [L; 2]) -> L {
+    first & control[0] ^ second & control[1]
 }
 
 /// `(B0, 0)` and `(0, A1)`, which count when A has colour 0, and when B has.
@@ -64,30 +69,37 @@ pub(super) fn every_label<L: Lanes>([a, b]: [L; 2], offset: L) -> [L; 6] {
 #[inline(always)]
 pub(super) fn garble<L: Lanes>(inputs: [L; 2], hashes: [L; 6], offset: L, control: L) -> (L, Table<L>) {
     let all = L::splat(Gf128(u128::MAX));
-    let [r0, r1] = bits(control);
+    let drawn = bits(control);
     // x and y are the colours of the labels for 1.
     let [not_x, _] = bits(inputs[0]);
     let [not_y, _] = bits(inputs[1]);
     let x = not_x ^ all;
     let y = not_y ^ all;
-    let [a, b, _, other_a, other_b, _] = every_label(inputs, offset);
+    let [a, b, ..] = every_label(inputs, offset);
     let [ha, hb, hs, other_ha, other_hb, other_hs] = hashes;
 
-    // What the hashes and rows must add up to, besides the label for 0, when the colours are 00, 10 and 11.
+    // What the hashes and rows must add up to, besides the label for 0, when the colours are 00. Then what that
+    // differs by when they are 10, whose control bits differ by (y, x + y), and 11, whose differ by (x, y).
+    let zero = L::splat(Gf128::ZERO);
+    let own = functions(a, b);
     let [on_a, on_b] = coloured(a, b);
-    let [_, other_on_b] = coloured(other_a, b);
-    let neither = controlled(a, b, [r0, r1]) ^ on_a ^ on_b ^ offset & not_x & not_y;
-    let one = controlled(other_a, b, [r0 ^ y, r1 ^ x ^ y]) ^ other_on_b ^ offset & x & not_y;
-    let both = controlled(other_a, other_b, [r0 ^ x, r1 ^ y]) ^ offset & x & y;
+    let neither = controlled(own, drawn) ^ on_a ^ on_b ^ offset & not_x & not_y;
+    let for_both =
+        controlled(own, [x, y]) ^ controlled(functions(offset, offset), [drawn[0] ^ x, drawn[1] ^ y]);
+    let both = for_both ^ on_a ^ on_b ^ offset & (not_x ^ y);
+    // Only the high half of this is used.
+    let for_one =
+        controlled(own, [y, x ^ y]) ^ controlled(functions(offset, zero), [drawn[0] ^ y, drawn[1] ^ x ^ y]);
+    let one = for_one ^ offset & y;
 
     let pad_a = ha ^ other_ha;
     let pad_b = hb ^ other_hb;
     let low = ha ^ hs;
     let high = hb ^ hs;
     let table = Table {
-        words: both ^ neither ^ pad_a.lows(pad_b),
+        words: both ^ pad_a.lows(pad_b),
         tops: x.lows(y) ^ pad_a.highs(pad_b),
-        third: (one ^ neither).highs(x ^ y) ^ hs ^ other_hs,
+        third: one.highs(x ^ y) ^ hs ^ other_hs,
         masks: control ^ low.highs(high),
     };
     (low.lows(high) ^ neither, table)
@@ -105,5 +117,9 @@ pub(super) fn evaluate<L: Lanes>([a, b]: [L; 2], [ha, hb, hs]: [L; 3], table: Ta
     let high = hb ^ sum;
     let [on_a, on_b] = coloured(a, b);
     let control = bits(low.highs(high) ^ table.tops & colours ^ table.masks);
-    low.lows(high) ^ table.words & colours ^ on_a & (i ^ all) ^ on_b & (j ^ all) ^ controlled(a, b, control)
+    low.lows(high)
+        ^ table.words & colours
+        ^ on_a & (i ^ all)
+        ^ on_b & (j ^ all)
+        ^ controlled(functions(a, b), control)
 }

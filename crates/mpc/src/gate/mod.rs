@@ -11,7 +11,8 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
-use blindnotary_crypto::{Gf128, Lanes, Prg, Secret, Tccr, Vectorized, prefetch_far, vectorized};
+use blindnotary_crypto::{Gf128, Lanes, Prg, Secret, Tccr, Vectorized, prefetch_lines, vectorized};
+use bytemuck::{cast_mut, cast_ref};
 use zeroize::{Zeroizing, optimization_barrier};
 
 use self::tables::Unpacked;
@@ -72,12 +73,12 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
     fn run<L: Lanes>(self) {
         let Self { side, mut first, chains, results } = self;
         assert!(chains.len() == results.len() && chains.is_sorted_by(|a, b| a.len >= b.len));
-        let mut inputs = [[&[Gf128::ZERO; MAX_LEN]; 2]; MAX_BATCH + WIDEST];
+        let mut inputs = [Chain::EMPTY.inputs; MAX_BATCH];
         let mut carries = Zeroizing::new([Gf128::ZERO; MAX_BATCH]);
         let mut ripples = [Gf128::ZERO; MAX_BATCH];
         for (i, chain) in chains.iter().enumerate() {
             (inputs[i], carries[i]) = (chain.inputs, chain.carry.copied().unwrap_or_default());
-            ripples[i] = Gf128(u128::MAX).mask(chain.carry.is_some());
+            ripples[i] = Gf128(if chain.carry.is_some() { u128::MAX } else { 0 });
             results[i][chain.len..].fill(Gf128::ZERO);
         }
         // Registers of one lane may be portable, and a call of their cipher is dear, so they share one.
@@ -90,11 +91,12 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
             while active > 0 && chains[active - 1].len <= step {
                 active -= 1;
             }
-            for start in (0..active).step_by(together * L::WIDTH) {
+            for group in 0..active.min(MAX_BATCH).div_ceil(together * L::WIDTH) {
+                let start = group * together * L::WIDTH;
                 let registers = if L::WIDTH == 1 { active } else { together };
                 for i in 0..registers {
                     let at = start + i * L::WIDTH;
-                    let [p, q, r, s] = [0, 1, 2, 3].map(|i| inputs[at + i]);
+                    let [p, q, r, s] = [0, 1, 2, 3].map(|lane| inputs[(at + lane) % MAX_BATCH]);
                     let carry = L::load(&carries[at..]);
                     let a = L::gather([&p[0][step], &q[0][step], &r[0][step], &s[0][step]]);
                     let b = L::gather([&p[1][step], &q[1][step], &r[1][step], &s[1][step]]);
@@ -108,9 +110,10 @@ impl<S: Side<N>, const N: usize> Vectorized for Chains<'_, S, N> {
                     (result & L::load(&ripples[at..])).store(&mut carries[at..]);
                     let mut lanes = [Gf128::ZERO; WIDEST];
                     result.store(&mut lanes);
-                    for (chain, &lane) in (at..).zip(&lanes[..L::WIDTH]) {
-                        if chain < active {
-                            results[chain][step] = lane;
+                    for (chain, lane) in (at..).zip(&lanes[..L::WIDTH]) {
+                        if let Some(results) = results[..active].get_mut(chain) {
+                            // A copy of 128 bits would go through two integer registers.
+                            *cast_mut::<_, [u8; 16]>(&mut results[step]) = *cast_ref(lane);
                         }
                     }
                 }
@@ -138,7 +141,7 @@ pub struct Garbler {
     /// Random blocks, from that of the batch's first gate on. Each has the control bits of 64 gates: one in each half.
     drawn: Secret<Gf128>,
     /// Those of each gate of the batch in hand, as bits 0 and 64.
-    controls: Zeroizing<Vec<Gf128>>,
+    controls: Zeroizing<[Gf128; MAX_BATCH * MAX_LEN + WIDEST]>,
     /// The gates before that batch.
     gates: usize,
     unpacked: Unpacked,
@@ -155,7 +158,7 @@ impl Garbler {
             offset: Zeroizing::new(offset),
             prg,
             drawn: Vec::with_capacity(MAX_BATCH * MAX_LEN / 64 + 1).into(),
-            controls: Zeroizing::new(vec![Gf128::ZERO; MAX_BATCH * MAX_LEN + WIDEST]),
+            controls: Zeroizing::new([Gf128::ZERO; _]),
             gates: 0,
             unpacked: Unpacked::new(),
             tables: Vec::with_capacity(tables_len(gates.next_multiple_of(8))),
@@ -210,14 +213,13 @@ impl Side<6> for Garbler {
 
     #[inline(always)]
     fn and<L: Lanes>(&mut self, first: usize, inputs: [L; 2], hashes: [L; 6]) -> L {
-        let control = L::load(&self.controls[first - self.gates..]);
+        let place = (first - self.gates).min(MAX_BATCH * MAX_LEN);
+        let control = L::load(&self.controls[place..]);
         let (output, table) = formulas::garble(inputs, hashes, L::splat(*self.offset), control);
         self.unpacked.set(first, table);
         // The tables' memory is cold, and the cipher leaves time to fetch it.
-        let ahead = tables_len(first - self.gates + MAX_BATCH * MAX_LEN / 4);
-        prefetch_far(
-            self.tables.spare_capacity_mut().get(ahead..ahead + tables_len(L::WIDTH)).unwrap_or_default(),
-        );
+        let ahead = self.tables.as_ptr_range().end.wrapping_add(TABLE_BITS.div_ceil(8) * place + 2048);
+        prefetch_lines(ahead, L::WIDTH.div_ceil(2));
         output
     }
 }

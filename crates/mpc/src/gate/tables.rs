@@ -37,10 +37,16 @@ impl Unpacked {
         Self { first: 0, fields: [[Gf128::ZERO; ROOM]; 4] }
     }
 
+    /// The bound changes nothing, but spares the bounds checks.
+    #[inline(always)]
+    fn place(&self, gate: usize) -> usize {
+        (gate - self.first).min(ROOM - WIDEST)
+    }
+
     #[inline(always)]
     pub(super) fn get<L: Lanes>(&self, gate: usize) -> Table<L> {
         let [words, tops, third, masks] = &self.fields;
-        let at = gate - self.first;
+        let at = self.place(gate);
         let words = L::load(&words[at..]);
         let tops = L::load(&tops[at..]);
         Table { words, tops, third: L::load(&third[at..]), masks: L::load(&masks[at..]) }
@@ -48,8 +54,9 @@ impl Unpacked {
 
     #[inline(always)]
     pub(super) fn set<L: Lanes>(&mut self, gate: usize, Table { words, tops, third, masks }: Table<L>) {
+        let at = self.place(gate);
         for (field, lanes) in self.fields.iter_mut().zip([words, tops, third, masks]) {
-            lanes.store(&mut field[gate - self.first..]);
+            lanes.store(&mut field[at..]);
         }
     }
 

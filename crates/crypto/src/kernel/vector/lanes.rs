@@ -152,6 +152,16 @@ impl<V: Vector> Lanes for Register<V> {
     }
 
     #[inline(always)]
+    fn shift_left(self, bits: usize) -> Self {
+        Self(detected!(self.0.shift_left(bits)))
+    }
+
+    #[inline(always)]
+    fn shift_right(self, bits: usize) -> Self {
+        Self(detected!(self.0.shift_right(bits)))
+    }
+
+    #[inline(always)]
     fn hash<const N: usize>(hash: &impl HashKey, blocks: &mut [[Self; N]], tweaks: &[[Self; N]]) {
         let keys = hash.round_keys().expect("a processor with these registers has AES instructions");
         // Twelve registers keep the AES units full, and leave room for a round key.
