@@ -115,6 +115,6 @@ async fn no_batch_holds_a_date_while_a_replica_may_be_too_old_to_read_it() {
     notary.log.commit(session, [2; 32], deadline()).await.unwrap();
 
     cluster.boot(4);
-    await_level(&notary, level::DATED).await;
+    await_level(&notary, level::CURRENT).await;
     commit_in_time(&notary).await;
 }
