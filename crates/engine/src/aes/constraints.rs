@@ -199,7 +199,7 @@ pub(super) fn lift_tags<'a>(
     vectorized(LiftTags { sources: &tags, bases: &lifting.bases, columns });
     for (place, side, constant) in unusual {
         let tags = lifting.constant(side, constant);
-        (0..2).for_each(|form| columns[side][form][place] ^= tags[form]);
+        columns[side].iter_mut().zip(tags).for_each(|(column, tag)| column[place] ^= tag);
     }
     let [[_, c], [_, of_y]] = columns;
     widened(

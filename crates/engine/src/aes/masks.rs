@@ -46,9 +46,7 @@ pub(super) struct Sboxes {
 
 pub(super) struct Masks {
     /// This party's share of each r.
-    own_bits: Secret<u8>,
-    /// Each round's masks. A shorter encryption uses the first of each, so that no mask serves another method.
-    places: Vec<Range<usize>>,
+    pub own_bits: Secret<u8>,
     /// The notary's lot, whose MACs and keys are made only when the rounds need them.
     notarys: Option<Lot>,
     /// The MACs or keys of the borrower's shares.
@@ -57,8 +55,8 @@ pub(super) struct Masks {
     voucher: Option<Voucher>,
 }
 
-/// How many masks each round has.
-fn counts(size: KeySize, streams: &[Stream]) -> impl Iterator<Item = usize> {
+/// How many masks each round has. A shorter encryption uses the first of each, so that no mask serves another method.
+pub(super) fn counts(size: KeySize, streams: &[Stream]) -> impl Iterator<Item = usize> {
     Wiring::counts(size, streams).map(|count| count.next_multiple_of(GROUP))
 }
 
@@ -91,18 +89,18 @@ impl Masks {
             let own_bits = supply.own.bits(&notarys);
             let lot = supply.theirs.shelf.take(count);
             let voucher = Some(lot.voucher());
-            Self { own_bits, places, notarys: Some(notarys), borrowers: supply.theirs.keys(lot), voucher }
+            Self { own_bits, notarys: Some(notarys), borrowers: supply.theirs.keys(lot), voucher }
         } else {
             let notarys = Some(supply.theirs.shelf.take_last(count));
             let lot = supply.own.shelf.take(count);
             let own_bits = supply.own.bits(&lot);
             let mut borrowers = Secret::new(Vec::with_capacity(8 * count));
             supply.own.read_ahead(lot, |macs| borrowers.extend_from_slice(macs));
-            Self { own_bits, places, notarys, borrowers, voucher: None }
+            Self { own_bits, notarys, borrowers, voucher: None }
         };
 
         let mut started = Vec::new();
-        for (round, place) in masks.places.iter().enumerate() {
+        for (round, place) in places.iter().enumerate() {
             link.pause().await;
             let bits = &masks.own_bits[place.clone()];
             let tags = &masks.borrowers[8 * place.start..8 * place.end];
@@ -121,19 +119,6 @@ impl Masks {
         Ok((masks, rounds))
     }
 
-    /// The masks that each round of this wiring uses.
-    fn used(&self, wiring: &Wiring) -> impl Iterator<Item = Range<usize>> {
-        self.places.iter().zip(&wiring.rounds).map(|(place, round)| {
-            assert!(round.sboxes.len() <= place.len(), "the streams are within those that were prepared");
-            place.start..place.start + round.sboxes.len()
-        })
-    }
-
-    /// This party's share of the r of each of the wiring's S-boxes.
-    pub fn own_bits(&self, wiring: &Wiring) -> Secret<u8> {
-        self.used(wiring).map(|used| &self.own_bits[used]).collect::<Vec<_>>().concat().into()
-    }
-
     /// Frees the notary's keys, which are most of what it would hold during a login.
     pub fn rest(&mut self) {
         if self.voucher.is_some() {
@@ -141,32 +126,24 @@ impl Masks {
         }
     }
 
-    /// The MACs of [those shares](Self::own_bits), and the keys of the other party's. Call it once.
+    /// The MACs of this party's shares, and the keys of the other party's. Call it once.
     pub async fn take_tags(
         &mut self,
         engine: &mut Engine,
         link: &mut impl Link,
-        wiring: &Wiring,
     ) -> Result<[Secret<Gf128>; 2], Error> {
         let notarys = self.notarys.take().expect("the tags are still here");
         let borrowers = match self.voucher.take() {
             Some(voucher) if self.borrowers.is_empty() => engine.supply.theirs.redeem(voucher),
             _ => take(&mut self.borrowers),
         };
-        let mut both = if engine.party.role == Role::Borrower {
+        Ok(if engine.party.role == Role::Borrower {
             [borrowers, engine.supply.theirs.keys(notarys)]
         } else {
             engine.answer(link).await?;
             let mut held = engine.supply.own.hold(&mut engine.party.channel, link, notarys).await?;
             [take(&mut held.macs).into(), borrowers]
-        };
-        for tags in &mut both {
-            for (used, round) in self.used(wiring).zip(&wiring.rounds) {
-                tags.copy_within(8 * used.start..8 * used.end, 8 * round.sboxes.start);
-            }
-            tags.truncate(8 * wiring.sboxes);
-        }
-        Ok(both)
+        })
     }
 }
 

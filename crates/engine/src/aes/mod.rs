@@ -90,9 +90,14 @@ impl Cipher {
     /// Spends three round trips and 50 bytes for each S-box now, to spare 35 of the 42 bytes that the
     /// borrower's check would download after the last round. Call it before [`Engine::rest`].
     pub async fn fold(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
-        let wiring = Wiring::new(self.size, &self.capacity);
-        self.fold = Some(Fold::new(engine, link, &wiring, &self.masks.own_bits(&wiring)).await?.into());
+        let wiring = self.wiring(&self.capacity);
+        self.fold = Some(Fold::new(engine, link, &wiring, &self.masks.own_bits).await?.into());
         Ok(())
+    }
+
+    /// Each S-box has the position of its mask, so that no mask's tags need move.
+    fn wiring(&self, streams: &[Stream]) -> Wiring {
+        Wiring::within(self.size, streams, masks::counts(self.size, &self.capacity))
     }
 
     /// For a long wait before the keys exist: the notary frees what it can make again.
@@ -124,7 +129,8 @@ impl Cipher {
                 stream.counters = most.counters.clone();
             }
         }
-        let rounds = Rounds::new(self.size, self.masks, Wiring::new(self.size, &longest), keys);
+        let wiring = self.wiring(&longest);
+        let rounds = Rounds::new(self.size, self.masks, wiring, keys);
         let told = (told > 0).then(|| &mut streams[longest.len() - told..]);
         let outputs = rounds.run(engine, link, self.sboxes, fold, told).await?;
         if blocks(streams) == blocks(&longest) {

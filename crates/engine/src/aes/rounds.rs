@@ -24,8 +24,6 @@ use crate::{Demand, Engine};
 pub(super) struct Rounds {
     size: KeySize,
     masks: Masks,
-    /// This party's share of each S-box's mask.
-    own_bits: Secret<u8>,
     /// This party's shares.
     shares: State,
     /// Its shares of the S-boxes' outputs.
@@ -52,7 +50,6 @@ impl Rounds {
         let given = Wires::concat(&given.iter().collect::<Vec<_>>());
         Self {
             size,
-            own_bits: masks.own_bits(&wiring),
             masks,
             shares: wiring.start(&given.shares),
             results: Secret::new(Vec::with_capacity(wiring.sboxes)),
@@ -111,7 +108,10 @@ impl Rounds {
                 self.challenges.push(engine.hashed_stage(&self.blocks.wiring.constants()));
             }
             xor_bytes(&mut offsets, &theirs);
+            let first = self.blocks.wiring.rounds[round].sboxes.start;
+            self.announced.resize(first, 0);
             self.announced.extend(theirs);
+            self.results.resize(first, 0);
             match &current.method {
                 Method::Table(table) => table.substitute(&offsets, &mut self.results),
                 Method::Tower(tower) => Box::pin(self.invert(engine, link, tower, &offsets)).await?,
@@ -144,7 +144,8 @@ impl Rounds {
         let wiring = Arc::clone(&self.blocks.wiring);
         if let Some(fold) = fold {
             let mut offsets = self.shares[0].to_vec();
-            xor_bytes(&mut offsets, &self.own_bits);
+            xor_bytes(&mut offsets, &self.masks.own_bits);
+            self.announced.resize(wiring.sboxes, 0);
             self.announced.extend(engine.party.channel.recv(link, masked.len()).await?);
             offsets.extend(masked);
             xor_bytes(&mut offsets, &self.announced);
@@ -199,7 +200,7 @@ impl Rounds {
         let shares = wiring.inputs(round, constants(role), &mut self.shares);
         deviate!(role, Announcement, shares);
         let mut offsets = shares.to_vec();
-        xor_bytes(&mut offsets, &self.own_bits[wiring.rounds[round].sboxes.clone()]);
+        xor_bytes(&mut offsets, &self.masks.own_bits[wiring.rounds[round].sboxes.clone()]);
         offsets
     }
 
@@ -248,7 +249,7 @@ impl Rounds {
     async fn join_inputs(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
         let SharedBlocks { wiring, inputs, .. } = &mut self.blocks;
         if inputs.is_empty() {
-            let [mut macs, mut keys] = self.masks.take_tags(engine, link, wiring).await?;
+            let [mut macs, mut keys] = self.masks.take_tags(engine, link).await?;
             *inputs = Wires { shares: vec![0; wiring.sboxes], macs: take(&mut macs), keys: take(&mut keys) };
         }
         let new = self.joined..self.announced.len();

@@ -53,6 +53,7 @@ impl Wiring {
         let mut state = self.start(given);
         let mut results = Secret::new(Vec::with_capacity(self.sboxes));
         for round in 0..self.rounds.len() {
+            results.resize(self.rounds[round].sboxes.start, 0);
             results.extend_from_slice(self.inputs(round, u8::MAX, &mut state));
             results[self.rounds[round].sboxes.clone()].chunks_mut(LANES).for_each(substitute);
             self.advance(round, &results, u8::MAX, &mut state);
@@ -74,7 +75,11 @@ fn substitute(bytes: &mut [u8]) {
         let (known, rest) = powers.split_at_mut(next);
         widened(
             #[inline(always)]
-            || (0..LANES).for_each(|lane| rest[0][lane] = gf8::mul(known[a][lane], known[b][lane])),
+            || {
+                for ((product, &a), &b) in rest[0].iter_mut().zip(&known[a]).zip(&known[b]) {
+                    *product = gf8::mul(a, b);
+                }
+            },
         );
     }
     bytes.iter_mut().zip(&powers[11]).for_each(|(byte, &inverse)| *byte = gf8::affine(inverse));

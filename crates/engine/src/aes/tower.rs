@@ -16,7 +16,7 @@ use std::array::from_fn;
 use blindnotary_crypto::{Gf128, Prg, gf8, widened};
 use blindnotary_mpc::{Error, Link};
 
-use self::subfield::{TABLES, Tables, apply, for_secret};
+use self::subfield::{TABLES, Tables, apply};
 use super::monomials::{Monomials, WITHOUT, all, monomials, spread, squeeze};
 use crate::channel::Incoming;
 use crate::packing::{pack, total, unpack, widen};
@@ -51,6 +51,8 @@ pub(super) struct Shares {
     monomials: Monomials,
     /// Of those times each bit of the borrower's r.
     rows: [Monomials; 8],
+    /// For the notary: the map from a nibble to its product with the 16th power of its own r.
+    by_r: u32,
 }
 
 /// Of each transfer's pad, the part that is used.
@@ -147,16 +149,17 @@ impl Shares {
         let mut own = monomials(s);
         let mut shifts = 0;
         for bit in 0..4 {
-            let zero = shift_pad(zeros.1, bit);
-            shifts |= (squeeze(own ^ zero ^ shift_pad(ones.1, bit), bit) % (1 << SHIFT)) << (SHIFT * bit);
-            own ^= zero << (1 << bit);
+            shifts |=
+                ((squeeze(own, bit) ^ (zeros.1 ^ ones.1) >> (32 + 8 * bit)) % (1 << SHIFT)) << (SHIFT * bit);
+            own ^= shift_pad(zeros.1, bit) << (1 << bit);
         }
-        let crosses = for_secret(&tables.cross, r).to_le_bytes();
+        let [cross, half_cross, by_byte] = tables.for_secret(r);
+        let crosses = cross.to_le_bytes();
         let against_r = |bit: usize| u32::from(own & ROW) >> 1 | u32::from(crosses[bit]) << 14;
         pack::<AGAINST_R>(from_fn(|bit| (against_r(bit) ^ zeros.0[bit] ^ ones.0[bit]).into()), parcel);
-        let against_t = (for_secret(&tables.by_byte, r) ^ zeros.1 ^ ones.1) as u32;
+        let against_t = (by_byte ^ zeros.1 ^ ones.1) as u32;
         parcel.extend_from_slice(&(u64::from(against_t) | shifts << 32).to_le_bytes()[..7]);
-        Self::new(tables, r, s << 4, zeros, own)
+        Self { by_r: by_byte as u32, ..Self::new(half_cross, r, s << 4, zeros, own) }
     }
 
     /// The borrower's shares, from its shares of the masks, the pads that those choose, and any strings.
@@ -172,18 +175,19 @@ impl Shares {
         });
         let (against_r, masks) = (unpack::<AGAINST_R>(against_r), widen(r).to_le_bytes());
         let on_r = from_fn(|bit| on_r[bit] ^ against_r[bit] as u32 & masks[bit] as i8 as u32);
-        let mut shares = Self::new(tables, r, nibbles, (on_r, on_nibbles ^ rest & widen(nibbles)), own);
+        let mut shares =
+            Self::new(tables.for_secret(r)[1], r, nibbles, (on_r, on_nibbles ^ rest & widen(nibbles)), own);
         shares.rows.iter_mut().zip(masks).for_each(|(row, mask)| *row ^= (own | 1) & mask as i8 as u16);
         shares
     }
 
     /// From this party's shares of the masks, and of what the transfers on r and on t multiply.
     #[inline(always)]
-    fn new(tables: &Tables, r: u8, nibbles: u8, (on_r, on_t): Pads, monomials: Monomials) -> Self {
+    fn new(half_cross: u64, r: u8, nibbles: u8, (on_r, on_t): Pads, monomials: Monomials) -> Self {
         let crossed = (on_r.into_iter().fold(0, |sum, word| sum ^ word) >> 14) as u8 & 15;
-        let norm = crossed ^ apply(for_secret(&tables.half_cross, r), r);
+        let norm = crossed ^ apply(half_cross, r);
         let rows = on_r.map(|word| (word << 1) as u16 & ROW);
-        Self { r, nibbles, norm, product: total(u64::from(on_t as u32)), monomials, rows }
+        Self { r, nibbles, norm, product: total(u64::from(on_t as u32)), monomials, rows, by_r: 0 }
     }
 
     /// This party's share of x's norm plus s, where `offset` is x + r.
@@ -222,7 +226,7 @@ impl Shares {
             .fold(0, |byte, terms| byte << 1 | (low & terms[0] ^ high & terms[1]).count_ones() as u8 & 1);
         let y = apply(tables.by_byte[usize::from(offset)], inverse) ^ by_rows ^ self.product;
         match theirs {
-            Some(theirs) => gf8::affine(y ^ apply(for_secret(&tables.by_byte, self.r), inverse ^ theirs)),
+            Some(theirs) => gf8::affine(y ^ apply(self.by_r.into(), inverse ^ theirs)),
             None => gf8::affine(y) ^ gf8::affine(0),
         }
     }

@@ -90,7 +90,7 @@ pub(super) struct Round {
 
 #[derive(Clone, Default)]
 pub(super) struct Wiring {
-    /// The number of S-boxes.
+    /// The number of positions for S-boxes, of which each round may leave some unused.
     pub sboxes: usize,
     /// Those of the blocks' first round, which come first.
     pub first: Vec<Sbox>,
@@ -107,7 +107,14 @@ pub(super) struct Wiring {
 type State = (Index, [Index; 16]);
 
 impl Wiring {
+    /// Each round's S-boxes follow those of the round before.
+    #[cfg(test)]
     pub fn new(size: KeySize, streams: &[Stream]) -> Self {
+        Self::within(size, streams, Self::counts(size, streams))
+    }
+
+    /// Each round has `room` for so many S-boxes, and takes the first of those positions.
+    pub fn within(size: KeySize, streams: &[Stream], mut room: impl Iterator<Item = usize>) -> Self {
         let rounds = size.rounds();
         let mut wiring = Self { given: ROUND_KEYS * size.span(), ..Self::default() };
         let mut states = wiring.first_round(streams);
@@ -122,7 +129,8 @@ impl Wiring {
             }
             let sboxes = first_sbox..wiring.sboxes;
             let middle = wiring.uses.len();
-            first_sbox = sboxes.end;
+            first_sbox += room.next().filter(|&room| sboxes.len() <= room).expect("the round has room");
+            wiring.sboxes = first_sbox;
             if round < rounds {
                 wiring.columns(round, &mut states);
             } else {

@@ -121,7 +121,7 @@ impl<'a, W: Word> Run<'a, W> {
                     let (OnLine(next), after) = after.split_first_mut().expect("the register exists");
                     let operands = Operands { before, after };
                     match *op {
-                        Op::Input(index) => *next = inputs[index as usize],
+                        Op::Input(index) => next.set(&inputs[index as usize]),
                         Op::Constant(value) => constant(value, next),
                         Op::Xor(a, b) => next.set_sum(operands.get(a), operands.get(b)),
                         Op::Shuffle(a, shuffle) => {

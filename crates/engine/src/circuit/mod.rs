@@ -57,7 +57,11 @@ impl<W: Word> Gate<&W> {
     #[inline(always)]
     pub fn constraint(self, result: &W, [a, b, c]: [&mut W; 3]) {
         let (x, y, into) = match self {
-            Self::And(x, y) => return (*a, *b, *c) = (*x, *y, *result),
+            Self::And(x, y) => {
+                a.set(x);
+                b.set(y);
+                return c.set(result);
+            }
             Self::Carries(x, y, into) => (x, y, Some(into)),
             Self::Wrapping(x, y) => (x, y, None),
         };
@@ -76,7 +80,7 @@ impl<W: Word> Gate<&W> {
     fn output(self, result: &W, output: &mut W) {
         match self {
             Self::Wrapping(a, b) => output.set_carried([a, b], result, None),
-            Self::And(..) | Self::Carries(..) => *output = *result,
+            Self::And(..) | Self::Carries(..) => output.set(result),
         }
     }
 }

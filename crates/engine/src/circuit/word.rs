@@ -10,6 +10,8 @@ use super::{LANES, Rotations, Shuffle};
 pub trait Word: Copy {
     /// The word of zeros.
     fn zero() -> Self;
+    /// Becomes `from`. Unlike an assignment, this calls nothing.
+    fn set(&mut self, from: &Self);
     /// Becomes a + b.
     fn set_sum(&mut self, a: &Self, b: &Self);
     /// Becomes the sum of `terms`, plus `carries` moved up by one lane, plus lane 0 of `into`.
@@ -25,6 +27,11 @@ pub trait Word: Copy {
 impl Word for u32 {
     fn zero() -> Self {
         0
+    }
+
+    #[inline(always)]
+    fn set(&mut self, from: &Self) {
+        *self = *from;
     }
 
     #[inline(always)]
@@ -91,6 +98,15 @@ impl Word for Blocks {
     }
 
     #[inline(always)]
+    fn set(&mut self, from: &Self) {
+        set_lines(
+            self,
+            #[inline(always)]
+            |at| [line(cast_ref::<_, Halves>(from), at)],
+        );
+    }
+
+    #[inline(always)]
     fn set_sum(&mut self, a: &Self, b: &Self) {
         let (a, b): (&Halves, &Halves) = (cast_ref(a), cast_ref(b));
         set_lines(
@@ -130,13 +146,8 @@ impl Word for Blocks {
 
     #[inline(always)]
     fn set_rotated(&mut self, from: &Self, rotations: Rotations, row: &mut [Self; 3]) {
-        for copy in &mut row[..2] {
-            set_lines(
-                copy,
-                #[inline(always)]
-                |at| [line(cast_ref::<_, Halves>(from), at)],
-            );
-        }
+        row[0].set(from);
+        row[1].set(from);
         let row: &[u64] = bytemuck::cast_slice(row.as_flattened());
         let [a, b, c] = rotations.starts();
         set_lines(

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized};
-use bytemuck::cast;
+use blindnotary_crypto::{Gf128, Lanes, Vectorized, prefetch_lines, vectorized};
+use bytemuck::{cast, pod_read_unaligned};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 use super::formulas::Table;
@@ -79,19 +79,22 @@ impl Unpacked {
     pub(super) fn unpack(&mut self, gates: Range<usize>, tables: &[u8]) {
         self.first = gates.start / 8 * 8;
         for start in (self.first..gates.end).step_by(8) {
-            let mut group = [0; TABLE_BITS];
             let sent = tables.get(tables_len(start)..).unwrap_or_default();
-            match sent.first_chunk() {
-                Some(whole) => group = *whole,
-                None => group[..sent.len()].copy_from_slice(sent),
-            }
-            let rows: [[u64; 3]; 8] = bytemuck::pod_read_unaligned(&group[ODD_BITS..]);
-            for (place, [a, b, sum]) in rows.into_iter().enumerate() {
-                let bit = |i: usize| u64::from(group[i] >> place);
-                let table = [[a, b], [bit(0), bit(1)], [sum, bit(2)], [bit(3), bit(4)]];
-                for (field, halves) in self.fields.iter_mut().zip(table) {
-                    field[start - self.first + place] = cast(halves);
-                }
+            prefetch_lines(sent.as_ptr().wrapping_add(16 * TABLE_BITS), TABLE_BITS.div_ceil(64));
+            let mut padded = None;
+            let group: &[u8; TABLE_BITS] = sent.first_chunk().unwrap_or_else(|| {
+                padded.insert(std::array::from_fn(|at| sent.get(at).copied().unwrap_or(0)))
+            });
+            let at = start - self.first;
+            let [words, tops, thirds, masks] = &mut self.fields;
+            let [words, tops, thirds, masks]: [&mut [[u64; 2]]; 4] =
+                [words, tops, thirds, masks].map(|field| bytemuck::cast_slice_mut(&mut field[at..at + 8]));
+            let odd = |i: usize| u64::from(group[i]);
+            for (place, row) in group[ODD_BITS..].as_chunks::<24>().0.iter().enumerate() {
+                words[place] = pod_read_unaligned(&row[..16]);
+                tops[place] = [odd(0) >> place, odd(1) >> place];
+                thirds[place] = [pod_read_unaligned(&row[16..]), odd(2) >> place];
+                masks[place] = [odd(3) >> place, odd(4) >> place];
             }
         }
     }

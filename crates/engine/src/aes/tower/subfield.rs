@@ -13,20 +13,20 @@ use crate::packing::{total, widen};
 /// The norm of 3, which generates the AES field.
 const GENERATOR: u8 = 0xe1;
 
-/// Index these with public values only. For a secret one, there is [`for_secret`].
+/// Index these with public values only. For a secret one, there is [`Tables::for_secret`].
 pub(super) struct Tables {
     /// x¹⁷.
     pub norm: [u8; 256],
     /// For each a, the map from b to a·b¹⁶ + a¹⁶·b: what the norm of a sum has beside the two norms.
     pub cross: [u64; 256],
-    /// For each a, a map that takes a itself to its norm. It is linear in a.
-    pub half_cross: [u64; 256],
     /// For each a, the map from the nibble z to z·a¹⁶.
     pub by_byte: [u64; 256],
     /// For each offset and output bit, that bit of the inverse of s + offset as a sum of s's monomials.
     pub inverse: [[Monomials; 4]; 16],
     /// The same for that inverse times a¹⁶, as a sum of s's monomials times each bit of a.
     pub by_rows: [[[u64; 2]; 8]; 16],
+    /// What [`Tables::for_secret`] gives for each bit alone, with a fourth entry to fill a register.
+    of_bits: [[u64; 4]; 8],
 }
 
 pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
@@ -53,22 +53,34 @@ pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
             of_inverse(offset, &|z| mul(z, conjugate), bit)
         })
     };
+    let cross: [u64; 256] = from_fn(|a| u64::from_le_bytes(from_fn(|j| cross(a, 1 << j))));
+    let by_byte: [u64; 256] =
+        from_fn(|a| u64::from_le_bytes(from_fn(|j| mul(element(1 << j), conjugate(a as u8)))));
+    let of_bit = |a: usize| [cross[a], u64::from_le_bytes(from_fn(|j| half_cross(a, j))), by_byte[a], 0];
     Tables {
         norm: norms,
-        cross: from_fn(|a| u64::from_le_bytes(from_fn(|j| cross(a, 1 << j)))),
-        half_cross: from_fn(|a| u64::from_le_bytes(from_fn(|j| half_cross(a, j)))),
-        by_byte: from_fn(|a| u64::from_le_bytes(from_fn(|j| mul(element(1 << j), conjugate(a as u8))))),
+        of_bits: from_fn(|bit| of_bit(1 << bit)),
+        cross,
+        by_byte,
         inverse: from_fn(|offset| from_fn(|bit| of_inverse(offset, &nibble, bit))),
         by_rows: from_fn(|offset| from_fn(|bit| bytemuck::cast(by_rows(offset, bit)))),
     }
 });
 
-/// An entry of a table that is linear in its index, in constant time.
-#[inline(always)]
-pub(super) fn for_secret(table: &[u64; 256], index: u8) -> u64 {
-    // A choice between an entry and zero is compiled to a jump, even by `select_unpredictable`.
-    let masks = widen(index).to_le_bytes();
-    (0..8).fold(0, |sum, bit| sum ^ table[1 << bit] & masks[bit] as i8 as u64)
+impl Tables {
+    /// Three maps for a secret a, in constant time: its [`cross`](Self::cross), one that takes a itself to its norm,
+    /// and its [`by_byte`](Self::by_byte). Each is linear in a.
+    #[inline(always)]
+    pub fn for_secret(&self, a: u8) -> [u64; 3] {
+        // A choice between an entry and zero is compiled to a jump, even by `select_unpredictable`.
+        let mut sums = [0; 4];
+        for (maps, mask) in self.of_bits.iter().zip(widen(a).to_le_bytes()) {
+            for (sum, map) in sums.iter_mut().zip(maps) {
+                *sum ^= map & mask as i8 as u64;
+            }
+        }
+        [sums[0], sums[1], sums[2]]
+    }
 }
 
 /// A byte's image, in constant time.
