@@ -13,9 +13,9 @@ use blindnotary_crypto::{Gf128, widened};
 use blindnotary_mpc::{Error, Link};
 
 use super::masks::GROUP;
-use super::monomials::{Monomials, WITHOUT, all, monomials, spread, squeeze};
+use super::monomials::{Monomials, WITHOUT, all, monomials, spread};
 use crate::channel::Incoming;
-use crate::packing::{pack, unpack};
+use crate::packing::{pack, unpack, widen};
 use crate::role::Role;
 use crate::transfer::Transfer;
 use crate::{Demand, Engine, Party, Secret};
@@ -74,15 +74,12 @@ impl Table {
         borrowers: &[Gf128],
     ) -> (Self, Vec<u8>) {
         let count = own_bits.len();
-        let mut random = [(); 2].map(|()| Secret::new(Vec::with_capacity(CHOICES * count)));
+        let mut random = [(); 2].map(|()| Pads::new(count));
         let [mut on_bits, mut on_random] = transfers(party);
         let lot = supply.theirs.shelf.take(CHOICES * count / 8);
         supply.theirs.read(lot, |keys| {
             on_random.offer_runs(keys, *party.delta, |_, runs| {
-                random
-                    .iter_mut()
-                    .zip(runs)
-                    .for_each(|(pads, run)| pads.extend(run.iter().map(|pad| pad.0 as u16)));
+                random.iter_mut().zip(runs).for_each(|(pads, run)| pads.extend(run));
             });
         });
 
@@ -98,17 +95,11 @@ impl Table {
                     for (sbox, (zeros, ones)) in
                         (first / 8..).zip(zeros.as_chunks::<8>().0.iter().zip(ones.as_chunks::<8>().0))
                     {
-                        let mut sent = [0; 8];
-                        let mut own = [monomials(own_bits[sbox]), monomials(own_bits[sbox] >> 4)];
-                        for (i, sent) in sent.iter_mut().enumerate() {
-                            let zero = shift_pad(zeros[i], i % 4);
-                            *sent = squeeze(own[i / 4] ^ zero ^ shift_pad(ones[i], i % 4), i % 4);
-                            own[i / 4] ^= zero << (1 << (i % 4));
-                        }
-                        pack::<7>(sent, &mut shifts);
+                        let (own, sent) = shifted(own_bits[sbox], [zeros, ones]);
+                        shifts.extend_from_slice(&sent.to_le_bytes()[..7]);
 
-                        let zeros = string_pads(zeros, &random[0].as_chunks().0[sbox]);
-                        let ones = string_pads(ones, &random[1].as_chunks().0[sbox]);
+                        let zeros = string_pads(zeros, &random[0].sboxes[sbox]);
+                        let ones = string_pads(ones, &random[1].sboxes[sbox]);
                         for (half, strings) in unpacked[sbox % GROUP].iter_mut().enumerate() {
                             for (monomial, string) in (1..).zip(strings) {
                                 *string = (own[1 - half] ^ zeros[half][monomial] ^ ones[half][monomial]) >> 1;
@@ -139,13 +130,11 @@ impl Table {
         borrowers: &[Gf128],
     ) -> Result<(Self, Vec<u8>), Error> {
         let count = own_bits.len();
-        let mut random = Secret::new(Vec::with_capacity(CHOICES * count));
+        let mut random = Pads::new(count);
         let [mut on_bits, mut on_random] = transfers(party);
         let lot = supply.own.shelf.take(CHOICES * count / 8);
         let choices = supply.own.bits(&lot);
-        let hash = |macs: &[Gf128]| {
-            on_random.choose_runs(macs, |_, pads| random.extend(pads.iter().map(|pad| pad.0 as u16)))
-        };
+        let hash = |macs: &[Gf128]| on_random.choose_runs(macs, |_, pads| random.extend(pads));
         supply.own.read_ahead(lot, hash);
         let choices = Secret::new(choices.as_chunks().0.iter().flat_map(unpack_products).collect::<Vec<_>>());
 
@@ -167,7 +156,7 @@ impl Table {
                 let chosen: [Monomials; 2] =
                     from_fn(|half| own[half] & !PRODUCT_BITS | choices[2 * sbox + half]);
                 differences.extend([0, 1].map(|half| products_of(own[half] ^ chosen[half])));
-                let pads = string_pads(pads, &random.as_chunks().0[sbox]);
+                let pads = string_pads(pads, &random.sboxes[sbox]);
                 // With the constant monomials, this has the borrower's own term and those that need no transfer.
                 let mut vector = add(combine(pads), product(own.map(|own| own | 1)));
                 vector[0] ^= 1;
@@ -193,21 +182,26 @@ impl Table {
                 *vector = add(*vector, add(product([low & !1, for_high]), product([for_low, high & !1])));
             }
         } else {
-            let groups = parcel.as_chunks::<STRINGS_LEN>().0.iter();
-            let strings = groups.flat_map(|group| {
-                let values: [[u64; 8]; 30] = from_fn(|i| unpack::<15>(&group.as_chunks().0[i]));
-                bytemuck::cast::<_, [[[u64; 15]; 2]; GROUP]>(values)
-            });
-            for ((vector, chosen), strings) in sboxes.zip(strings) {
-                let mut terms = [[0; 16]; 2];
-                for half in 0..2 {
-                    for monomial in 1..16 {
-                        terms[half][monomial] =
-                            (strings[half][monomial - 1] as u16) << 1 & all(chosen[half], monomial);
+            let mut sboxes = sboxes;
+            widened(
+                #[inline(always)]
+                || {
+                    for group in parcel.as_chunks::<STRINGS_LEN>().0 {
+                        let strings: [[[u16; 15]; 2]; GROUP] = bytemuck::cast(unpack_strings(group));
+                        for (strings, (vector, chosen)) in strings.iter().zip(&mut sboxes) {
+                            let mut terms = [[0; 16]; 2];
+                            for half in 0..2 {
+                                let masks: [u8; 16] = bytemuck::cast(chosen[half].to_le_bytes().map(widen));
+                                terms[half][1..].copy_from_slice(&strings[half]);
+                                for (term, mask) in terms[half].iter_mut().zip(masks) {
+                                    *term = *term << 1 & mask as i8 as u16;
+                                }
+                            }
+                            *vector = add(*vector, combine(terms));
+                        }
                     }
-                }
-                *vector = add(*vector, combine(terms));
-            }
+                },
+            );
         }
         Ok(())
     }
@@ -242,6 +236,26 @@ fn shift_pad(pad: Gf128, bit: usize) -> Monomials {
     (pad.0 >> 16) as u16 & WITHOUT[bit] & !1
 }
 
+/// The notary's shares of both nibbles' monomials, from its share of r and both pads of the borrower's bits. Also gives
+/// its eight shifts, packed. It works on both nibbles at once, each in one half of a word.
+#[inline(always)]
+fn shifted(r: u8, [zeros, ones]: [&[Gf128; 8]; 2]) -> ([Monomials; 2], u64) {
+    let both = |low: u16, high: u16| u64::from(low) | u64::from(high) << 28;
+    let mut own = both(monomials(r), monomials(r >> 4));
+    let mut sent = 0;
+    for bit in 0..4 {
+        let pads = |pads: &[Gf128; 8]| both(shift_pad(pads[bit], bit), shift_pad(pads[4 + bit], bit));
+        let mask = |bit: usize| both(WITHOUT[bit], WITHOUT[bit]);
+        let mut runs = (own ^ pads(zeros) ^ pads(ones)) & mask(bit);
+        for bit in bit..3 {
+            runs = (runs | runs >> (1 << bit)) & mask(bit + 1);
+        }
+        sent |= (runs >> 1 & both(0x7f, 0x7f)) << (7 * bit);
+        own ^= pads(zeros) << (1 << bit);
+    }
+    ([own as u16, (own >> 28) as u16], sent)
+}
+
 /// Does to a group's strings what [`pack`] would, four to a word.
 #[inline(always)]
 fn pack_strings(mut words: [u64; 60], packed: &mut Vec<u8>) {
@@ -254,6 +268,21 @@ fn pack_strings(mut words: [u64; 60], packed: &mut Vec<u8>) {
         bytes[15 * i..][..16].copy_from_slice(&(u128::from(low) | u128::from(high) << 60).to_le_bytes());
     }
     packed.extend_from_slice(&bytes[..STRINGS_LEN]);
+}
+
+/// The inverse of [`pack_strings`].
+#[inline(always)]
+fn unpack_strings(packed: &[u8; STRINGS_LEN]) -> [u64; 60] {
+    let mut words = [0; 60];
+    for (words, bytes) in words.as_chunks_mut().0.iter_mut().zip(packed.as_chunks::<15>().0) {
+        let [low, high] = [0, 7].map(|at| bytemuck::pod_read_unaligned::<u64>(&bytes[at..at + 8]));
+        *words = [low, high >> 4];
+    }
+    for word in &mut words {
+        let pairs = *word & 0x3fff_ffff | (*word >> 30 & 0x3fff_ffff) << 32;
+        *word = pairs & 0x0000_7fff_0000_7fff | pairs << 1 & 0x7fff_0000_7fff_0000;
+    }
+    words
 }
 
 /// The bits that [`PRODUCTS`] names.
@@ -272,18 +301,52 @@ fn unpack_products(packed: &[u8; PRODUCTS.len()]) -> [Monomials; 8] {
 }
 
 /// For each nibble and monomial, the pad of the transfer on the borrower's share of it. Constants have none.
-#[inline(always)]
-fn string_pads(on_bits: &[Gf128; 8], on_products: &[u16; CHOICES]) -> [[u16; 16]; 2] {
-    let mut pads = [[0; 16]; 2];
-    for (half, pads) in pads.iter_mut().enumerate() {
-        for bit in 0..4 {
-            pads[1 << bit] = on_bits[4 * half + bit].0 as u16 & !1;
+type StringPads = [[u16; 16]; 2];
+
+/// The pads of the random choices, each already in its place.
+struct Pads {
+    sboxes: Secret<StringPads>,
+    /// Those of an S-box that lacks the rest.
+    unplaced: Secret<Gf128>,
+}
+
+impl Pads {
+    fn new(count: usize) -> Self {
+        Self { sboxes: Vec::with_capacity(count).into(), unplaced: Vec::with_capacity(CHOICES).into() }
+    }
+
+    fn extend(&mut self, mut pads: &[Gf128]) {
+        fn placed(pads: &[Gf128; CHOICES]) -> StringPads {
+            let mut placed = [[0; 16]; 2];
+            for (i, pad) in pads.iter().enumerate() {
+                placed[i / PRODUCTS.len()][PRODUCTS[i % PRODUCTS.len()]] = pad.0 as u16;
+            }
+            placed
         }
-        for (i, monomial) in PRODUCTS.into_iter().enumerate() {
-            pads[monomial] = on_products[PRODUCTS.len() * half + i] & !1;
+        let missing = (CHOICES - self.unplaced.len()).min(pads.len());
+        self.unplaced.extend_from_slice(pads.split_off(..missing).expect("there are that many"));
+        let Some(first) = self.unplaced.first_chunk() else { return };
+        let (whole, rest) = pads.as_chunks();
+        self.sboxes.push(placed(first));
+        self.sboxes.extend(whole.iter().map(placed));
+        self.unplaced.clear();
+        self.unplaced.extend_from_slice(rest);
+    }
+}
+
+/// Adds the pads of the transfers on an S-box's bits to those of its random choices.
+#[inline(always)]
+fn string_pads(on_bits: &[Gf128; 8], on_products: &StringPads) -> StringPads {
+    let mut words: [[u64; 4]; 2] = bytemuck::cast(*on_products);
+    for (words, pads) in words.iter_mut().zip(on_bits.as_chunks::<4>().0) {
+        for (bit, pad) in pads.iter().enumerate() {
+            words[(1 << bit) / 4] |= u64::from(pad.0 as u16) << (16 * ((1 << bit) % 4));
+        }
+        for word in words {
+            *word &= 0xfffe_fffe_fffe_fffe;
         }
     }
-    pads
+    bytemuck::cast(words)
 }
 
 /// The vector with a column for each monomial of the low nibble, plus a row for each of the high one.
@@ -351,14 +414,18 @@ mod tests {
             let mut used = [0; 2];
             for place in 0..128 {
                 let pad = Gf128(1 << place);
-                let uses = [shift_pad(pad, bit), string_pads(&[pad; 8], &[0; CHOICES])[0][1 << bit]];
+                let uses = [shift_pad(pad, bit), string_pads(&[pad; 8], &[[0; 16]; 2])[0][1 << bit]];
                 assert!(uses[0].count_ones() + uses[1].count_ones() <= 1);
                 used = [used[0] | uses[0], used[1] | uses[1]];
             }
             assert_eq!(used, [without & !1, !1]);
         }
         let on_bits = from_fn(|i| Gf128(2 + 2 * i as u128));
-        let mut pads = string_pads(&on_bits, &from_fn(|i| 18 + 2 * i as u16)).as_flattened().to_vec();
+        let mut random = Pads::new(3);
+        let all = from_fn::<_, CHOICES, _>(|i| Gf128(18 + 2 * i as u128)).repeat(3);
+        [&all[..8], &all[8..16], &all[16..56], &all[56..]].into_iter().for_each(|run| random.extend(run));
+        assert!(*random.sboxes == [random.sboxes[0]; 3]);
+        let mut pads = string_pads(&on_bits, &random.sboxes[0]).as_flattened().to_vec();
         pads.sort_unstable();
         assert!(pads[1..].iter().copied().eq((0..=60).step_by(2)));
     }
