@@ -74,12 +74,15 @@ impl Table {
         borrowers: &[Gf128],
     ) -> (Self, Vec<u8>) {
         let count = own_bits.len();
-        let mut random = [(); 2].map(|()| Pads::new(count));
+        let mut random = [(); 2].map(|()| Secret::new(Vec::with_capacity(CHOICES * count)));
         let [mut on_bits, mut on_random] = transfers(party);
         let lot = supply.theirs.shelf.take(CHOICES * count / 8);
         supply.theirs.read(lot, |keys| {
             on_random.offer_runs(keys, *party.delta, |_, runs| {
-                random.iter_mut().zip(runs).for_each(|(pads, run)| pads.extend(run));
+                random
+                    .iter_mut()
+                    .zip(runs)
+                    .for_each(|(pads, run)| pads.extend(run.iter().map(|pad| pad.0 as u16)));
             });
         });
 
@@ -98,8 +101,8 @@ impl Table {
                         let (own, sent) = shifted(own_bits[sbox], [zeros, ones]);
                         shifts.extend_from_slice(&sent.to_le_bytes()[..7]);
 
-                        let zeros = string_pads(zeros, &random[0].sboxes[sbox]);
-                        let ones = string_pads(ones, &random[1].sboxes[sbox]);
+                        let zeros = string_pads(zeros, &random[0].as_chunks().0[sbox]);
+                        let ones = string_pads(ones, &random[1].as_chunks().0[sbox]);
                         for (half, strings) in unpacked[sbox % GROUP].iter_mut().enumerate() {
                             for (monomial, string) in (1..).zip(strings) {
                                 *string = (own[1 - half] ^ zeros[half][monomial] ^ ones[half][monomial]) >> 1;
@@ -130,11 +133,13 @@ impl Table {
         borrowers: &[Gf128],
     ) -> Result<(Self, Vec<u8>), Error> {
         let count = own_bits.len();
-        let mut random = Pads::new(count);
+        let mut random = Secret::new(Vec::with_capacity(CHOICES * count));
         let [mut on_bits, mut on_random] = transfers(party);
         let lot = supply.own.shelf.take(CHOICES * count / 8);
         let choices = supply.own.bits(&lot);
-        let hash = |macs: &[Gf128]| on_random.choose_runs(macs, |_, pads| random.extend(pads));
+        let hash = |macs: &[Gf128]| {
+            on_random.choose_runs(macs, |_, pads| random.extend(pads.iter().map(|pad| pad.0 as u16)))
+        };
         supply.own.read_ahead(lot, hash);
         let choices = Secret::new(choices.as_chunks().0.iter().flat_map(unpack_products).collect::<Vec<_>>());
 
@@ -156,7 +161,7 @@ impl Table {
                 let chosen: [Monomials; 2] =
                     from_fn(|half| own[half] & !PRODUCT_BITS | choices[2 * sbox + half]);
                 differences.extend([0, 1].map(|half| products_of(own[half] ^ chosen[half])));
-                let pads = string_pads(pads, &random.sboxes[sbox]);
+                let pads = string_pads(pads, &random.as_chunks().0[sbox]);
                 // With the constant monomials, this has the borrower's own term and those that need no transfer.
                 let mut vector = add(combine(pads), product(own.map(|own| own | 1)));
                 vector[0] ^= 1;
@@ -301,52 +306,18 @@ fn unpack_products(packed: &[u8; PRODUCTS.len()]) -> [Monomials; 8] {
 }
 
 /// For each nibble and monomial, the pad of the transfer on the borrower's share of it. Constants have none.
-type StringPads = [[u16; 16]; 2];
-
-/// The pads of the random choices, each already in its place.
-struct Pads {
-    sboxes: Secret<StringPads>,
-    /// Those of an S-box that lacks the rest.
-    unplaced: Secret<Gf128>,
-}
-
-impl Pads {
-    fn new(count: usize) -> Self {
-        Self { sboxes: Vec::with_capacity(count).into(), unplaced: Vec::with_capacity(CHOICES).into() }
-    }
-
-    fn extend(&mut self, mut pads: &[Gf128]) {
-        fn placed(pads: &[Gf128; CHOICES]) -> StringPads {
-            let mut placed = [[0; 16]; 2];
-            for (i, pad) in pads.iter().enumerate() {
-                placed[i / PRODUCTS.len()][PRODUCTS[i % PRODUCTS.len()]] = pad.0 as u16;
-            }
-            placed
-        }
-        let missing = (CHOICES - self.unplaced.len()).min(pads.len());
-        self.unplaced.extend_from_slice(pads.split_off(..missing).expect("there are that many"));
-        let Some(first) = self.unplaced.first_chunk() else { return };
-        let (whole, rest) = pads.as_chunks();
-        self.sboxes.push(placed(first));
-        self.sboxes.extend(whole.iter().map(placed));
-        self.unplaced.clear();
-        self.unplaced.extend_from_slice(rest);
-    }
-}
-
-/// Adds the pads of the transfers on an S-box's bits to those of its random choices.
 #[inline(always)]
-fn string_pads(on_bits: &[Gf128; 8], on_products: &StringPads) -> StringPads {
-    let mut words: [[u64; 4]; 2] = bytemuck::cast(*on_products);
-    for (words, pads) in words.iter_mut().zip(on_bits.as_chunks::<4>().0) {
-        for (bit, pad) in pads.iter().enumerate() {
-            words[(1 << bit) / 4] |= u64::from(pad.0 as u16) << (16 * ((1 << bit) % 4));
+fn string_pads(on_bits: &[Gf128; 8], on_products: &[u16; CHOICES]) -> [[u16; 16]; 2] {
+    let mut pads = [[0; 16]; 2];
+    for (half, pads) in pads.iter_mut().enumerate() {
+        for bit in 0..4 {
+            pads[1 << bit] = on_bits[4 * half + bit].0 as u16 & !1;
         }
-        for word in words {
-            *word &= 0xfffe_fffe_fffe_fffe;
+        for (i, monomial) in PRODUCTS.into_iter().enumerate() {
+            pads[monomial] = on_products[PRODUCTS.len() * half + i] & !1;
         }
     }
-    bytemuck::cast(words)
+    pads
 }
 
 /// The vector with a column for each monomial of the low nibble, plus a row for each of the high one.
@@ -414,18 +385,14 @@ mod tests {
             let mut used = [0; 2];
             for place in 0..128 {
                 let pad = Gf128(1 << place);
-                let uses = [shift_pad(pad, bit), string_pads(&[pad; 8], &[[0; 16]; 2])[0][1 << bit]];
+                let uses = [shift_pad(pad, bit), string_pads(&[pad; 8], &[0; CHOICES])[0][1 << bit]];
                 assert!(uses[0].count_ones() + uses[1].count_ones() <= 1);
                 used = [used[0] | uses[0], used[1] | uses[1]];
             }
             assert_eq!(used, [without & !1, !1]);
         }
         let on_bits = from_fn(|i| Gf128(2 + 2 * i as u128));
-        let mut random = Pads::new(3);
-        let all = from_fn::<_, CHOICES, _>(|i| Gf128(18 + 2 * i as u128)).repeat(3);
-        [&all[..8], &all[8..16], &all[16..56], &all[56..]].into_iter().for_each(|run| random.extend(run));
-        assert!(*random.sboxes == [random.sboxes[0]; 3]);
-        let mut pads = string_pads(&on_bits, &random.sboxes[0]).as_flattened().to_vec();
+        let mut pads = string_pads(&on_bits, &from_fn(|i| 18 + 2 * i as u16)).as_flattened().to_vec();
         pads.sort_unstable();
         assert!(pads[1..].iter().copied().eq((0..=60).step_by(2)));
     }
