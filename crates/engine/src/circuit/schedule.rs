@@ -22,7 +22,8 @@ pub(super) fn schedule(ops: &[Op<usize>]) -> (Vec<usize>, Vec<usize>) {
     while let Some(height) = gates.get(next).map(|&gate| heights[gate]) {
         let first = next;
         next += gates[next..].iter().take_while(|&&gate| heights[gate] == height).count();
-        for later in next..gates.len().min(next + WINDOW) {
+        let window = next..gates.len().min(next + WINDOW);
+        for later in window {
             if (next - first) % WIDEST != 0 && is_ready(ops, &heights, gates[later], height) {
                 heights[gates[later]] = height;
                 gates[next..=later].rotate_right(1);
