@@ -85,7 +85,10 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
     let rows = "--set=funds.list4=2";
     let flags = [
         ("--hole=session", &[holder, "--personal=Ferry Pass", "--free=texts"][..]),
-        ("--hole=segment3 --constant=view", &[funds, "--set=funds.at_least=500", "--hold=accounts.type"]),
+        (
+            "--hole=segment3 --constant=view",
+            &[funds, "--set=funds.at_least=500", "--hold=accounts.type", "--free=funds.headings"],
+        ),
         ("--hole=customer --constant=query --omit=headers", &[holder]),
         ("--hole=session", &[holder, funds, "--set=funds.at_least=500", rows, kinds, "--free=texts"]),
     ];
