@@ -244,14 +244,22 @@ fn a_short_freeze_or_cut_brings_no_election() {
     }
 }
 
-/// The way to the leader and to its quorum is 230 ms for each append. Through the leader alone it would be 310.
+/// The way to the leader and to its quorum is at most 230 ms for each append. Through the leader alone it would be 310.
 #[test]
 fn the_farthest_region_waits_for_one_round_trip_to_a_quorum_wherever_the_first_leader_is() {
     for sites in ["0,0,1,1,2", "1,1,0,0,2", "2,2,1,1,0"] {
         let line = simulate(&["regions", "--sites", sites]);
         let p99: u64 = line.split(", ").nth(3).unwrap().rsplit(' ').next().unwrap().parse().unwrap();
-        assert!(line.starts_with("leader 0") && (460..500).contains(&p99), "{sites}: {line}");
+        assert!(line.starts_with("leader 0") && (430..500).contains(&p99), "{sites}: {line}");
     }
+}
+
+/// The quorum is 80 ms away. With a second round trip for the signatures, both appends would take 320 ms.
+#[test]
+fn the_leaders_region_waits_for_one_round_trip_to_a_quorum() {
+    let line = simulate(&["regions"]);
+    let p99: u64 = line.split(", ").nth(1).unwrap().rsplit(' ').next().unwrap().parse().unwrap();
+    assert!(line.starts_with("leader 0") && (160..210).contains(&p99), "{line}");
 }
 
 #[test]

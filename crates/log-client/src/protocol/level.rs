@@ -11,5 +11,7 @@ pub const DATED: u8 = 8;
 pub const DIVIDING: u8 = 8;
 /// From this level on, the leader keeps each notary's latest mark.
 pub const MARKING: u8 = 9;
+/// From this level on, a follower can be told that its own sync completes a quorum.
+pub const COMPLETING: u8 = 9;
 /// This release's level.
 pub const CURRENT: u8 = 9;

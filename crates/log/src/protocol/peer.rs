@@ -33,7 +33,7 @@ pub enum PeerRequest {
     Unused,
     /// Asks the leader for the sender's seat. Repeated until granted.
     Join { id: RaftId, address: String },
-    /// The sender's signature on a checkpoint, for a follower.
+    /// The sender's signature on a checkpoint, unasked.
     Signed(Checkpoint, Signature),
     /// Asks for committed entries from this index on, as they are stored.
     Leaves(u64),
@@ -71,6 +71,8 @@ pub enum RaftRequest {
     Vote(#[serde(with = "format")] VoteRequest<Types>),
     Install(#[serde(with = "format")] Vote, Saved),
     Transfer(#[serde(with = "format")] TransferLeaderRequest<Types>),
+    /// All but one of a quorum have synced this batch of the leader's, not counting the receiver.
+    Complete(#[serde(with = "format")] Vote, #[serde(with = "format")] LogId),
 }
 
 impl RaftRequest {
@@ -79,7 +81,7 @@ impl RaftRequest {
         match self {
             Self::Append(request) => &request.vote,
             Self::PreVote(request) | Self::Vote(request) => &request.vote,
-            Self::Install(vote, _) => vote,
+            Self::Install(vote, _) | Self::Complete(vote, _) => vote,
             Self::Transfer(request) => request.from_leader(),
         }
     }
@@ -105,6 +107,7 @@ impl RaftRequest {
                     |id: LogId| id.leader_id <= sender && counters::check(id.index >> 10, now_ms).is_ok();
                 committed && applied.is_none_or(fits) && members.log_id() <= applied
             }
+            Self::Complete(_, batch) => committed && batch.leader_id == sender,
             Self::PreVote(_) | Self::Vote(_) | Self::Transfer(_) => true,
         };
         fits && sender.node_id.seat() == seat

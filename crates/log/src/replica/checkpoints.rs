@@ -65,13 +65,16 @@ impl Checkpoints {
         });
     }
 
-    /// Notes a valid signature. The checkpoint is published once a quorum has signed it that includes seat `own`,
-    /// whose signature shows that this replica has the entries.
-    pub fn add(&self, tree: Tree, cosignature: Cosignature, own: u8, revocations: &[Revocation]) {
-        let Some(seat) = cosignature.replica.seat() else { return };
+    /// Notes a valid signature, and says whether it is new. The checkpoint is published once a quorum has signed it that
+    /// includes seat `own`, whose signature shows that this replica has the entries.
+    pub fn add(&self, tree: Tree, cosignature: Cosignature, own: u8, revocations: &[Revocation]) -> bool {
+        let Some(seat) = cosignature.replica.seat() else { return false };
         let ((origin, checkpoint), roster) = (tree, cosignature.replica.roster());
         let mut waiting = self.waiting.lock();
         let of_seat = waiting.entry(seat).or_default();
+        let is_same =
+            |(signed, other): &(Tree, Cosignature)| *signed == tree && other.replica.roster() == roster;
+        let is_new = of_seat.iter().position(is_same).and_then(|at| of_seat.remove(at)).is_none();
         of_seat.push_front((tree, cosignature));
         of_seat.truncate(KEPT);
         let signature = |seat: &u8| {
@@ -82,12 +85,13 @@ impl Checkpoints {
         let usable = |cosignature: &&Cosignature| {
             !bars(revocations, cosignature.replica.key(), checkpoint.size.saturating_sub(1))
         };
-        let Some(quorum) = signature(&own).map(|own| own.replica.cluster().quorum()) else { return };
+        let Some(quorum) = signature(&own).map(|own| own.replica.cluster().quorum()) else { return is_new };
         let signed: Vec<_> = waiting.keys().filter_map(signature).filter(usable).take(quorum).collect();
         if signed.len() == quorum {
             let cosignatures = Cosignatures::new(origin, signed.into_iter().cloned().collect());
             self.publish(Signed { checkpoint, cosignatures });
         }
+        is_new
     }
 
     /// Notes that this replica or another has the wrong tree of `size` entries.

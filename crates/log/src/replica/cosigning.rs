@@ -2,7 +2,8 @@
 //!
 //! A replica signs only what it has applied, and so knows to be committed. The leader asks for the signatures. If
 //! its quorum is far away, each replica also sends its own to the other followers. A follower then has the signed
-//! checkpoint as soon as the leader does, or sooner, and can give a receipt to a notary in its own region.
+//! checkpoint as soon as the leader does, or sooner, and can give a receipt to a notary in its own region. One that has
+//! [completed a quorum](super::completion) signs unasked, and sends that to the leader too.
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,23 +27,32 @@ use super::{
 use crate::{
     consensus::peers::Peer,
     protocol::peer::{PeerReply, PeerRequest},
-    raft::plan::Plan,
+    raft::{plan::Plan, types::LogId},
 };
 
 /// Rounds under way at once when the quorum is far. Nearby, one at a time saves signatures and costs little.
 const FAR_ROUNDS: usize = 16;
 const DIFFERS: &str = "its tree differs";
+/// How long a replica waits to have applied what it is to sign.
+const APPLYING: Duration = Duration::from_secs(1);
+
+/// Who is sent a new signature without having asked for it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Audience {
+    Followers,
+    All,
+}
 
 /// Signs this replica's trees, and collects the others' signatures.
 #[derive(Clone)]
 pub(super) struct Signer {
     core: Arc<Core>,
     /// What [`share`] is to send.
-    outbox: mpsc::Sender<PeerRequest>,
+    outbox: mpsc::Sender<(PeerRequest, Audience)>,
 }
 
 impl Signer {
-    pub fn new(core: Arc<Core>) -> (Self, mpsc::Receiver<PeerRequest>) {
+    pub fn new(core: Arc<Core>) -> (Self, mpsc::Receiver<(PeerRequest, Audience)>) {
         let (outbox, to_share) = mpsc::channel(4 * FAR_ROUNDS);
         (Self { core, outbox }, to_share)
     }
@@ -81,7 +91,7 @@ impl Signer {
             || if roster == 0 { PeerRequest::Cosign(head) } else { PeerRequest::CosignIn(roster, head) };
         let ask = |peer: Arc<Peer>| async move { peer.call(request(), PATIENCE).await };
         let mut replies: FuturesUnordered<_> = core.peers.others().into_iter().map(ask).collect();
-        self.sign(&key, (origin, head), core.far_quorum().is_some());
+        self.sign(&key, (origin, head), core.far_quorum().map(|_| Audience::Followers));
         while !core.checkpoints.cover(roster, head.size) {
             match replies.next().await {
                 Some(Ok(PeerReply::Cosigned(cosignature))) => self.take((origin, head), cosignature),
@@ -110,8 +120,7 @@ impl Signer {
             progress.head.checkpoint.size >= checkpoint.size
                 && Plan::of(&progress.members).seats.roster >= roster
         });
-        let head =
-            timeout(Duration::from_secs(1), reached).await.ok().and_then(|at| Some(at.ok()?.head.checkpoint));
+        let head = timeout(APPLYING, reached).await.ok().and_then(|at| Some(at.ok()?.head.checkpoint));
         let head = head.ok_or("it doesn't know that much to be committed")?;
         let root = if head.size == checkpoint.size {
             head.root
@@ -129,8 +138,23 @@ impl Signer {
         Ok(self.sign(
             &self.key(roster)?,
             (origin, checkpoint),
-            leader.is_some_and(|leader| leader.quorum_ms >= Some(FAR_MS)),
+            leader.filter(|leader| leader.quorum_ms >= Some(FAR_MS)).map(|_| Audience::Followers),
         ))
+    }
+
+    /// Signs the tree that ends with `batch`, once that is applied. The leader hasn't asked for any later one.
+    pub async fn volunteer(&self, batch: LogId) -> Option<()> {
+        let core = &self.core;
+        let mut progress = core.progress.clone();
+        let (roster, head) = {
+            let at = timeout(APPLYING, progress.wait_for(|at| at.applied >= Some(batch))).await.ok()?.ok()?;
+            (at.applied == Some(batch)).then(|| (Plan::of(&at.members).seats.roster, at.head.checkpoint))?
+        };
+        if !core.rollback.is_noticed() && !core.checkpoints.cover(roster, head.size) {
+            let origin = origin::of_tree(core, head.size).await?;
+            self.sign(&self.key(roster).ok()?, (origin, head), Some(Audience::All));
+        }
+        Some(())
     }
 
     /// Takes a signature that another replica has shared, if it is under the origin that this one last used.
@@ -152,31 +176,38 @@ impl Signer {
         }
     }
 
-    fn sign(&self, key: &Credentials, tree @ (origin, checkpoint): Tree, share: bool) -> Cosignature {
+    fn sign(
+        &self,
+        key: &Credentials,
+        tree @ (origin, checkpoint): Tree,
+        audience: Option<Audience>,
+    ) -> Cosignature {
         let cosignature = checkpoint.sign(key.identity(), origin);
-        // A follower takes a shared signature for that of the key on the connection.
-        if share && key.certificate() == self.core.credentials.certificate() {
+        // A replica takes a shared signature for that of the key on the connection.
+        let audience = audience.filter(|_| key.certificate() == self.core.credentials.certificate());
+        if self.add(tree, cosignature.clone())
+            && let Some(audience) = audience
+        {
             // A signature that is dropped here only leaves the receipt to the leader.
-            self.outbox.try_send(PeerRequest::Signed(checkpoint, cosignature.signature)).ok();
+            self.outbox.try_send((PeerRequest::Signed(checkpoint, cosignature.signature), audience)).ok();
         }
-        self.add(tree, cosignature.clone());
         cosignature
     }
 
-    fn add(&self, tree: Tree, cosignature: Cosignature) {
+    fn add(&self, tree: Tree, cosignature: Cosignature) -> bool {
         let revocations = self.core.progress.borrow().head.revocations.clone();
-        self.core.checkpoints.add(tree, cosignature, self.core.id.seat(), &revocations);
+        self.core.checkpoints.add(tree, cosignature, self.core.id.seat(), &revocations)
     }
 }
 
-/// Sends this replica's signatures to each live follower. The leader gets them as replies.
-pub(super) async fn share(core: Arc<Core>, mut signatures: mpsc::Receiver<PeerRequest>) {
+/// Sends this replica's signatures to each live replica of their audience.
+pub(super) async fn share(core: Arc<Core>, mut signatures: mpsc::Receiver<(PeerRequest, Audience)>) {
     let mut calls = FuturesUnordered::new();
     loop {
         tokio::select! {
             signature = signatures.recv() => {
-                let Some(signature) = signature else { return };
-                let leader = core.leader();
+                let Some((signature, audience)) = signature else { return };
+                let leader = core.leader().filter(|_| audience == Audience::Followers);
                 for peer in core.peers.others() {
                     if core.peers.health(peer.id).is_some() && Some(peer.id) != leader {
                         let signature = signature.clone();

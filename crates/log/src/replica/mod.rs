@@ -5,6 +5,7 @@ mod backup;
 mod board;
 mod checkpoints;
 pub(crate) mod clock;
+mod completion;
 mod copy;
 mod core;
 mod cosigning;
@@ -261,6 +262,7 @@ impl Replica {
         tasks.spawn(recovery::recover(core.clone(), folder.raft_log, folder.machine));
         tasks.spawn(issuer::run(core.clone(), submissions));
         tasks.spawn(signer.gather());
+        tasks.spawn(completion::run(core.clone()));
         tasks.spawn(cosigning::share(core.clone(), to_share));
         tasks.spawn(seating.keep(address));
         tasks.spawn(rosters::follow(core.clone()));

@@ -23,7 +23,7 @@ use super::{
 use crate::{
     consensus::{lineage::Lineage, reach::Reach, starts::Starts},
     protocol::peer::{PeerReply, PeerRequest, RaftRequest, Testimony},
-    raft::types::{RaftId, Vote},
+    raft::types::{LogId, RaftId, Vote},
     store::leaves::Leaves,
 };
 
@@ -263,7 +263,24 @@ impl PeerDesk {
                 raft.handle_transfer_leader(request).await.map_err(text)?.map_err(text)?;
                 Ok(PeerReply::Done)
             }
+            RaftRequest::Complete(leader, batch) => Box::pin(self.complete(pass, leader, batch)).await,
         }
+    }
+
+    /// Commits a batch that lacks only this replica's sync, and signs its tree. The first heartbeat is this replica's
+    /// acknowledgement, by all the rules for one, and the second is the news that the leader would send after it.
+    async fn complete(&self, pass: Option<u64>, vote: Vote, batch: LogId) -> Result<PeerReply, String> {
+        self.core.caught_up.get().ok_or_else(|| text(Obstacle::Recovering))?;
+        for leader_commit in [None, Some(batch)] {
+            let heartbeat =
+                AppendEntriesRequest { vote, prev_log_id: Some(batch), entries: Vec::new(), leader_commit };
+            let reply = self.answer_raft(pass, RaftRequest::Append(heartbeat)).await?;
+            if !matches!(reply, PeerReply::Appended(last) if last == Some(batch)) {
+                return Err("it doesn't hold that batch for that leader".into());
+            }
+        }
+        self.signer.volunteer(batch).await;
+        Ok(PeerReply::Done)
     }
 }
 

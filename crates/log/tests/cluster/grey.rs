@@ -10,7 +10,7 @@ use tokio::{io::AsyncReadExt, net::TcpStream, task::JoinSet, time::sleep};
 
 use crate::{
     failover::Traffic,
-    harness::{CLIENTS, Cluster, deadline, until},
+    harness::{CLIENTS, Cluster, a_while, deadline, until},
 };
 
 const FAR: Duration = Duration::from_millis(150);
@@ -28,6 +28,20 @@ async fn a_far_follower_keeps_up() {
     let size = cluster.reader(far).status().await.unwrap().size;
     assert!(size > issued.len() as u64, "it has {size} of {} entries", 2 * issued.len());
     cluster.verify(&issued).await;
+}
+
+/// Every request for a signature is lost, so only those that came with the acknowledgements can make a receipt.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_far_follower_that_completes_a_quorum_signs_unasked() {
+    let cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    (0..3).for_each(|seat| cluster.move_away(seat, FAR));
+    for (from, to) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        cluster.guard(from, to, |call| call == Call::Cosign);
+    }
+    // The leader must first have measured the way.
+    let issued = until("a session has both receipts", async || notary.try_issue(a_while()).await.ok()).await;
+    cluster.verify(&[issued]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

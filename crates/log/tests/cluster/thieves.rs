@@ -241,6 +241,33 @@ async fn no_batch_id_of_a_thiefs_keeps_later_leaders_from_following_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_completes_a_quorum_only_for_a_batch_that_it_holds_from_the_leader_who_says_so() {
+    const COMPLETE: u8 = 5;
+    let mut cluster = Cluster::start(3).await;
+    let usurper = Usurper::begin(&mut cluster).await;
+    let (vote @ (term, own, _), last) = (usurper.thief.vote, usurper.last);
+    let (id @ (.., index), other) = (usurper.thief.next(last), 1 - usurper.seat as u64);
+    let now_ms = WallClock::default().now_ms();
+    let entry = Entry::TimeReset { from_ms: index, to_ms: now_ms };
+    usurper.send((0u8, vote, Some(last), vec![(id, (1u8, now_ms, vec![&entry]))], 0u8)).await;
+    for (vote, batch, why) in [
+        (vote, (term, own, index + 1), "doesn't hold"),
+        ((term - 1, own, true), (term - 1, own, index), "doesn't hold"),
+        (vote, last, "no honest"),
+        ((term, own, false), id, "no honest"),
+        ((term, other, true), (term, other, index), "no honest"),
+    ] {
+        let answer = usurper.send((COMPLETE, vote, batch)).await;
+        assert!(answer.contains(why) || answer.contains("too early"), "{answer}");
+    }
+    let reader = usurper.cluster.reader(usurper.seat);
+    let is_applied = async || reader.entries(0, u64::MAX).await.ok()?.contains(&entry).then_some(());
+    assert_eq!(is_applied().await, None);
+    usurper.send((COMPLETE, vote, id)).await;
+    until("it has applied the batch", is_applied).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn members_that_a_thiefs_greeting_made_up_do_not_outlast_it() {
     let mut cluster = Cluster::start(3).await;
     let notary = cluster.notary().await;
