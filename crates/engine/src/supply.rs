@@ -553,7 +553,7 @@ mod tests {
     fn lots_get_their_own_positions_in_any_order_and_leave_nothing_behind() {
         let make: Make<'_> = &|batch, wanted, each| {
             for first in (wanted.start - wanted.start % RUN..wanted.end).step_by(RUN) {
-                let mut run = Tags::new(RUN.min(BATCH - first));
+                let mut run = Tags::new(RUN);
                 run.iter_mut().zip(batch * BATCH + first..).for_each(|(tag, at)| *tag = Gf128(at as u128));
                 each(first, &mut run);
             }

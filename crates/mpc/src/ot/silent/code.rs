@@ -11,8 +11,8 @@ use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
 use wide::u64x2;
 
 use super::aligned::{Aligned, LINE};
-use super::shuffle::{GRAIN, LEAD, PADDED, PIECE, PIECE_ROOM, PIECES, ROUTES, Route, STRIDE, Turn, WINDOW};
-use super::{BATCH, LEAVES, TREES};
+use super::shuffle::{LEAD, PIECE, PIECE_ROOM, ROUTES, Route, SHARE, STRIDE, Turn, WINDOW};
+use super::{LEAVES, TREES};
 
 /// The length of the Reed-Muller code.
 const BLOCK: usize = 128;
@@ -68,7 +68,7 @@ impl Element for Gf128 {
     }
 }
 
-/// Applies the map to one batch. It holds up to 4.4 MiB of blocks, and frees them at twice the rate at
+/// Applies the map to one batch. It holds a little over 4 MiB of blocks, and frees them at twice the rate at
 /// which outputs appear.
 pub(super) struct Encoder<T: Element> {
     /// The elements of the last tree.
@@ -82,7 +82,7 @@ pub(super) struct Encoder<T: Element> {
 impl<T: Element> Encoder<T> {
     /// An encoder for at least these outputs.
     pub fn new(wanted: Range<usize>) -> Self {
-        let numbers = 2 * (wanted.start / RUN)..(2 * wanted.end.div_ceil(RUN)).min(PIECES);
+        let numbers = 2 * (wanted.start / RUN)..2 * wanted.end.div_ceil(RUN);
         let pieces = numbers.clone().map(|_| Aligned::with_capacity(PIECE_ROOM)).collect();
         Self { elements: Aligned::new(WINDOW), absorbed: 0, first: numbers.start, pieces }
     }
@@ -108,38 +108,28 @@ impl<T: Element> Encoder<T> {
     /// away, which spares it a copy.
     pub fn finish(self, mut each: impl FnMut(usize, &mut Aligned<T>)) {
         assert_eq!(self.absorbed, TREES, "every tree was absorbed");
-        let mut outputs = Aligned::default();
         let mut pieces = (self.first..).zip(self.pieces).peekable();
-        let mut spent = Aligned::default();
+        let mut outputs = Aligned::new(RUN);
         while let Some((number, mut piece)) = pieces.next() {
-            let first = number / 2 * RUN;
-            let len = RUN.min(BATCH - first);
-            if number % 2 == 0 {
-                if len < RUN || outputs.is_empty() && spent.is_empty() {
-                    outputs = Aligned::new(len);
-                } else if outputs.is_empty() {
-                    // It is still in the cache.
-                    outputs = std::mem::take(&mut spent);
-                    outputs.resize(len);
-                }
-            }
-            drop(spent);
             piece.resize(PIECE_ROOM);
             if cfg!(target_family = "wasm") {
                 // A browser takes no hints, but lines that are read in order come from memory ahead of their turn.
                 let lines = cast_slice::<_, u8>(&piece).iter().step_by(LINE);
                 black_box(lines.fold(0, |sum, byte| sum ^ byte));
             }
-            let turns = &ROUTES.turns[number * PIECE..];
             vectorized(ReedMuller {
                 piece: cast_slice(&piece).first_chunk().expect("it has that length"),
-                turns: &turns[..PIECE.min(turns.len())],
+                turns: &ROUTES.turns[number * PIECE..][..PIECE],
                 later: pieces.peek().map_or(&piece, |(_, next)| next).as_ptr(),
                 outputs: &mut outputs[number % 2 * RUN / 2..],
             });
-            spent = piece;
-            if number % 2 == 1 || number == PIECES - 1 {
-                each(first, &mut outputs);
+            if number % 2 == 1 {
+                each(number / 2 * RUN, &mut outputs);
+                if outputs.is_empty() {
+                    // This memory is still in the cache.
+                    piece.resize(RUN);
+                    outputs = piece;
+                }
             }
         }
     }
@@ -179,17 +169,13 @@ impl<T: Element> Vectorized for Deal<'_, T> {
         let width = size_of::<T::Word<L>>() / size_of::<T>();
         let route = &ROUTES.trees[self.tree];
         // Room is fetched on a fixed schedule, so many shares ahead as a piece may be fuller than the average.
-        let ahead = (self.tree - LEAD + 4) * PADDED / (TREES - LEAD);
+        let ahead = (self.tree - LEAD + 4) * SHARE;
         for (number, piece) in (self.first..).zip(self.pieces) {
-            prefetch_lines(
-                piece.as_ptr().wrapping_add(ahead),
-                (PADDED * size_of::<T>()).div_ceil((TREES - LEAD) * LINE),
-            );
+            prefetch_lines(piece.as_ptr().wrapping_add(ahead), (SHARE * size_of::<T>()).div_ceil(LINE));
             let (len, places) = route.share(number);
-            let padded = len.next_multiple_of(GRAIN);
             if cfg!(target_family = "wasm") || size_of::<T>() == 1 {
                 // Gathered in registers, these would gain nothing, and a browser would copy them by a call.
-                piece.extend_by(places[..padded].iter().map(|place| cast(place.of(self.elements))));
+                piece.extend_by(places[..len].iter().map(|place| cast(place.of(self.elements))));
                 continue;
             }
             let parts = len.max(STRIDE).div_ceil(PART);
@@ -204,7 +190,7 @@ impl<T: Element> Vectorized for Deal<'_, T> {
                 }
                 piece.extend(&part);
             }
-            piece.retract(parts * PART - padded);
+            piece.retract(parts * PART - len);
         }
     }
 }
@@ -236,9 +222,8 @@ impl<T: Element> Vectorized for ReedMuller<'_, T> {
                 for (high, eight) in halfway.iter_mut().enumerate() {
                     let first = 8 * SIDE_BY_SIDE * high;
                     if at == 0 {
-                        let padded = (SPAN * span + first) * PADDED / PIECE;
-                        let lines = (8 * SIDE_BY_SIDE * size_of::<T>()) / LINE + 1;
-                        prefetch_lines(self.later.wrapping_add(padded), lines);
+                        let lines = (8 * SIDE_BY_SIDE * size_of::<T>()).div_ceil(LINE);
+                        prefetch_lines(self.later.wrapping_add(SPAN * span + first), lines);
                         prefetch_lines(turns.as_ptr().wrapping_add(4 * SPAN + first), 1);
                     }
                     let mut sums = [zero; 8];
@@ -309,6 +294,7 @@ mod tests {
     use blindnotary_crypto::{Prg, xor_into};
 
     use super::*;
+    use crate::ot::silent::BATCH;
     use crate::ot::silent::shuffle::{LENGTH, Shuffles};
 
     /// A weaker map, on both sides, would fail no session. So this is the code whose bias was bounded,

@@ -45,7 +45,7 @@ const GROUPS: usize = TREES / GROUP;
 const MASK: usize = 128;
 const SALT_LEN: usize = 16;
 
-/// The MACs or keys of up to a [`RUN`] of OTs.
+/// The MACs or keys of a [`RUN`] of OTs.
 pub type Tags = Aligned<Gf128>;
 
 /// The base OTs that this many batches use up.

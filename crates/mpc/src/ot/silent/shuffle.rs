@@ -17,16 +17,14 @@ pub(super) const LENGTH: usize = 2 * BATCH;
 /// The first trees, whose elements only enter those of later trees.
 pub(super) const LEAD: usize = TREES - LENGTH / LEAVES;
 /// Two pieces, one in use and one on its way, fit the second-level cache with room to spare.
-pub(super) const PIECE: usize = 7680;
-pub(super) const PIECES: usize = LENGTH.div_ceil(PIECE);
-/// Each tree's elements in a piece are padded to a multiple of this, so that blocks are dealt in whole lines.
-pub(super) const GRAIN: usize = 4;
-/// The usual length of a piece with that padding.
-pub(super) const PADDED: usize = PIECE + (TREES - LEAD) * (GRAIN - 1) / 2;
-/// Elements that are dealt to a piece when fewer join it, as nearly always. A fixed length needs no jumps.
+pub(super) const PIECE: usize = 8192;
+pub(super) const PIECES: usize = LENGTH / PIECE;
+/// How many of a tree's elements join each piece, on average.
+pub(super) const SHARE: usize = LEAVES / PIECES;
+/// Elements that are dealt to a piece when fewer join it, as they mostly do. A fixed length needs no jumps.
 pub(super) const STRIDE: usize = 36;
-/// Room for a piece with its padding, and for every other [`Turn`] that 16 bits can spell, so that none needs a test.
-pub(super) const PIECE_ROOM: usize = (1 << u16::BITS) / Turn::SCALE + 1;
+/// Room for a piece, and for what the last tree deals past its end.
+pub(super) const PIECE_ROOM: usize = PIECE + STRIDE;
 /// Room for a tree, and for every other [`Place`] that 16 bits can spell, so that none needs a test.
 pub(super) const WINDOW: usize = (1 << u16::BITS) / size_of::<Gf128>() + 16;
 
@@ -95,7 +93,7 @@ impl Place {
 pub(super) struct Turn(u16);
 
 impl Turn {
-    const SCALE: usize = 8;
+    const SCALE: usize = (1 << u16::BITS) / PIECE;
 
     fn new(turn: usize) -> Self {
         Self((turn * Self::SCALE) as u16)
@@ -170,9 +168,8 @@ impl Routes {
             let mut len = 0;
             for (next, route) in next.iter_mut().zip(&*trees) {
                 *next = len;
-                len += route.share(piece).0.next_multiple_of(GRAIN);
+                len += route.share(piece).0;
             }
-            assert!(len + STRIDE <= PIECE_ROOM, "a piece has room for its padding");
             for (&source, turn) in sources.iter().zip(turns) {
                 *turn = Turn::new(next[source as usize / LEAVES]);
                 next[source as usize / LEAVES] += 1;

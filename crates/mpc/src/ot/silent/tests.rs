@@ -96,7 +96,7 @@ fn a_part_of_a_batch_has_the_same_keys_as_the_whole() {
         let mut firsts = Vec::new();
         let mut taken = Vec::new();
         keeper.keys(0, wanted.clone(), &mut |first, run| {
-            assert!(**run == whole[first..BATCH.min(first + RUN)]);
+            assert!(**run == whole[first..][..RUN]);
             firsts.push(first);
             taken.extend((!(first / RUN).is_multiple_of(3)).then(|| (first, std::mem::take(run))));
         });
