@@ -16,51 +16,16 @@ pub(super) const SUMS: usize = DEPTH * (DEPTH - 1) / 2;
 #[derive(Default)]
 pub(super) struct LevelSums {
     pub total: Row,
+    /// For each count of trailing ones, the sum of the running totals at the rows whose numbers have that many.
     by_ones: [Row; DEPTH],
 }
 
 impl LevelSums {
+    /// Takes the running `total` up to and including a row.
     #[inline(always)]
-    pub fn add<L: Lanes>(&mut self, first: usize, rows: &[Row]) {
-        if let Some(rows) = rows.first_chunk::<32>() {
-            along_row!(|at| {
-                let mut by_bit = [L::splat(Gf128::ZERO); 5];
-                let mut eights = [L::splat(Gf128::ZERO); 4];
-                for (rows, eight) in rows.as_chunks::<8>().0.iter().zip(&mut eights) {
-                    let mut odd = [L::splat(Gf128::ZERO); 4];
-                    let mut pairs = odd;
-                    for i in 0..4 {
-                        odd[i] = L::load(&rows[2 * i + 1][at..]);
-                        pairs[i] = odd[i] ^ L::load(&rows[2 * i][at..]);
-                    }
-                    by_bit[0] = by_bit[0] ^ odd[0] ^ odd[1] ^ odd[2] ^ odd[3];
-                    by_bit[1] = by_bit[1] ^ pairs[1] ^ pairs[3];
-                    by_bit[2] = by_bit[2] ^ (pairs[2] ^ pairs[3]);
-                    *eight = pairs[0] ^ pairs[1] ^ (pairs[2] ^ pairs[3]);
-                }
-                by_bit[3] = eights[1] ^ eights[3];
-                by_bit[4] = eights[2] ^ eights[3];
-                let total = eights[0] ^ eights[1] ^ by_bit[4];
-                add(&mut self.total[at..], total);
-                for bit in 0..5 {
-                    add(&mut self.by_ones[bit][at..], by_bit[bit]);
-                }
-                for bit in 5..DEPTH {
-                    if first >> bit & 1 == 1 {
-                        add(&mut self.by_ones[bit][at..], total);
-                    }
-                }
-            });
-            return;
-        }
-        for (number, row) in rows.iter().enumerate() {
-            along_row!(|at| add(&mut self.total[at..], L::load(&row[at..])));
-            for bit in 0..4 {
-                if number >> bit & 1 == 1 {
-                    along_row!(|at| add(&mut self.by_ones[bit][at..], L::load(&row[at..])));
-                }
-            }
-        }
+    pub fn note<L: Lanes>(&mut self, row: usize, total: &Row) {
+        let sum = &mut self.by_ones[row.trailing_ones() as usize];
+        along_row!(|at| add(&mut sum[at..], L::load(&total[at..])));
     }
 
     /// Appends the level's sums that are checked, as they are once a holder has made these repairs.
@@ -88,9 +53,12 @@ impl Vectorized for Append<'_> {
 
     #[inline(always)]
     fn run<L: Lanes>(self) {
+        let mut suffix = Row::default();
         let bytes =
             self.repairs.map(|(punctures, _)| [0, 8].map(|shift| punctures.map(|all| (all >> shift) as u8)));
         for (bit, sum) in self.by_ones.iter_mut().enumerate().rev() {
+            along_row!(|at| add(&mut suffix[at..], L::load(&sum[at..])));
+            *sum = suffix;
             if let (Some(bytes), Some((_, repairs))) = (&bytes, self.repairs) {
                 along_row!(|at| add(
                     &mut sum[at..],

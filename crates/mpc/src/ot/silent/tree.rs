@@ -207,27 +207,28 @@ impl Vectorized for Branch<'_> {
 
     #[inline(always)]
     fn run<L: Lanes>(self) {
-        let mut spare = [Row::default(); ROWS_AT_ONCE];
+        let mut total = Row::default();
         for (first, lefts) in (0..).step_by(ROWS_AT_ONCE).zip(self.lefts.chunks_mut(ROWS_AT_ONCE)) {
             if let Some(repair) = self.repair {
                 repair.apply::<L>(first, lefts);
             }
-            let kept = self.rights.get_mut(first..first + lefts.len());
-            let is_kept = kept.is_some();
-            let rights = kept.unwrap_or(&mut spare[..lefts.len()]);
             L::hash_rows(
                 self.hash,
                 lefts,
                 #[inline(always)]
                 |number, left, hashes| {
-                    along_row!(|at| L::load(&hashes[at..]).store(&mut rights[number][at..]));
-                    if is_kept {
-                        along_row!(|at| add(&mut left[at..], L::load(&hashes[at..])));
+                    along_row!(|at| add(&mut total[at..], L::load(&hashes[at..])));
+                    self.sums.note::<L>(first + number, &total);
+                    if let Some(right) = self.rights.get_mut(first + number) {
+                        along_row!(|at| {
+                            L::load(&hashes[at..]).store(&mut right[at..]);
+                            add(&mut left[at..], L::load(&hashes[at..]));
+                        });
                     }
                 },
             );
-            self.sums.add::<L>(first, rights);
         }
+        self.sums.total = total;
     }
 }
 
