@@ -12,4 +12,6 @@
 
 **Test.** `no_amendment_moves_titles_wherever_they_stand_and_whatever_their_markup`.
 
-**What remains.** Titles in a `nav`, `aside`, `footer` or `h1`, or outside the rows' `main`, can still be moved. So can titles of unlike markup, if the author made the other amount a `{text}`.
+**Wrong guess.** We first spared all of a `footer`, an `aside` or a `nav`. A card's titles can stand in its own footer, so a run of like elements counts there too.
+
+**What remains.** Titles of unlike markup can still be moved if they stand in such an element, or if the author made the other amount a `{text}`.

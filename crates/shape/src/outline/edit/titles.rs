@@ -41,9 +41,8 @@ impl Judged<'_> {
         if let Some(table) = around_row("table") {
             let has_titles = |line: &Node| {
                 let cells = line.sequences().flat_map(|it| &it.nodes);
-                name_of(line) == "tr"
-                    && !varies(line)
-                    && cells.filter(|it| has_constant(it)).count() >= values.len()
+                !varies(line)
+                    && cells.filter(|it| name_of(it) == "th" && has_constant(it)).count() >= values.len()
             };
             if is_around(table) || nodes.iter().any(|it| contains(table, it) && has_titles(it)) {
                 return !is_around(table);
@@ -55,11 +54,8 @@ impl Judged<'_> {
         let mut own = nodes.to_vec();
         own.retain(|it| it.token().is_some() && !contains(it, row) && (is_around(it) || is_changed(it)));
         let is_whole_edit = |node: &Node| node.span.start <= start && self.end <= node.span.end;
-        if own.iter().any(|it| is_whole_edit(it) && FRAME.contains(&name_of(it)))
-            || around_row("main").is_some_and(|it| !is_around(it))
-        {
-            return true;
-        }
+        let is_in_frame = own.iter().any(|it| is_whole_edit(it) && FRAME.contains(&name_of(it)))
+            || around_row("main").is_some_and(|it| !is_around(it));
 
         // Titles are mostly alike, and stand side by side.
         let has_fellow = |siblings: &Sequence, name: &str, place: Option<u32>| {
@@ -75,7 +71,8 @@ impl Judged<'_> {
             let is_own = |node: &&Node| own.iter().any(|it| it.place == node.place);
             siblings.nodes.iter().filter(is_own).any(|it| has_fellow(siblings, name_of(it), Some(it.place)))
         });
-        let is_alone = !is_in_run && values.iter().filter(|it| self.is_figure(it)).count() < 2;
+        let is_alone =
+            !is_in_run && (is_in_frame || values.iter().filter(|it| self.is_figure(it)).count() < 2);
         match self.effect {
             // Its text still says what an element is.
             Effect::Swap(new) if new.reads != Reads::Text => {

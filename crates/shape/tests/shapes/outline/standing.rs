@@ -88,6 +88,8 @@ fn no_amendment_moves_titles_wherever_they_stand_and_whatever_their_markup() {
         "<table><tr><th>Name</th><th>ONE</th><th>TWO</th></tr></table>",
         "<div><b>ONE</b><i>TWO</i></div>",
         "<p>Name, ONE and TWO</p>",
+        "<footer><span>ONE</span><span>TWO</span></footer>",
+        "<aside><ul><li><b>ONE</b></li><li><b>TWO</b></li></ul></aside>",
         "<div><img alt=\"ONE\"><img alt=\"TWO\"></div>",
         "<header><h4>ONE</h4></header><section><h5>TWO</h5></section>",
     ] {
