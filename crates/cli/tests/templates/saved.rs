@@ -457,7 +457,10 @@ fn an_amendment_is_checked_against_all_pages_together() {
 fn a_key_that_is_held_to_be_missing_stays_so_though_a_sample_has_only_rows_with_it() {
     let desk = Desk::new();
     desk.write("bob.json", &desk.read("bob.json").unwrap().replace(r#""no""#, r#""void": true, "no""#));
-    desk.run(&format!("{DRAFT} -o t.json --hold accounts.void --free rest --keep void {CUSTOMERS}")).ok();
+    desk.run(&format!(
+        "{DRAFT} -o t.json --hold accounts.void --free rest,funds.headings --keep void {CUSTOMERS}"
+    ))
+    .ok();
     let request = desk.read("t.json").unwrap().parse::<Value>().unwrap()["requests"][0].take();
     assert!(!request["json"].to_string().contains("void"));
     assert_eq!(request["held"], json!(["/accounts/0/void"]));

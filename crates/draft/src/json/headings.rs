@@ -1,6 +1,6 @@
 //! The items of a list that may be the heading of the rows after them. A row of JSON can't say which heading it is under.
 //!
-//! No form marks a heading, so every item that a proof passes over on its way to a row is doubted, unless the samples
+//! No form marks a heading, so every item that a proof passes over is doubted, unless the samples
 //! show that it is a row itself.
 
 use std::{
@@ -27,7 +27,7 @@ const MAX_WORDINGS: usize = 8;
 type Leaves<'n> = Vec<(String, &'n str)>;
 
 impl Skeleton {
-    /// Asks about each item that doesn't count, stands before one that does, and isn't known to be a row.
+    /// Asks about each item that doesn't count, and isn't known to be a row.
     pub(super) fn review_headings(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
         let later =
             samples.later.iter().flatten().filter_map(|it| Embedded::find(str::from_utf8(it.0).ok()?));
@@ -85,21 +85,23 @@ impl Skeleton {
         let rows = Rows::new(all(), &self.telling(interview, path, depth));
 
         let is_inner = self.lists_around(path).all(|it| it.path.len() <= depth);
-        let is_row = |item: &Node| {
+        let is_row = |item: &Node, has_rows_below: bool| {
             let amounts = self.follow(path, depth + 1..path.len(), vec![item]);
-            let has_amount =
-                amounts.iter().filter_map(|it| it.text()).any(|it| it.contains(char::is_numeric));
+            let has_digit = |first: char| {
+                amounts
+                    .iter()
+                    .filter_map(|it| it.text())
+                    .any(|it| it.contains(|c| (first..='9').contains(&c)))
+            };
             // A group has its own rows, and a limit shows its author each amount that it leaves out.
-            has_amount
-                && (!is_inner
-                    || interview.is_capped(&field.name)
-                    || rows.has_number_of_its_own(item, &amounts))
+            has_digit('0') && (!is_inner || interview.is_capped(&field.name) || rows.has_number_of_its_own(item, &amounts))
+                // A heading above no rows has nothing to add up.
+                || !has_rows_below && has_digit('1') && rows.has_only_usual_keys(item)
         };
         let mut doubted = Vec::new();
         for (items, counts) in items.iter().zip(&counts) {
-            let last = counts.iter().rposition(|&it| it).unwrap_or(0);
-            doubted
-                .extend(items[..last].iter().zip(counts).filter(|it| !it.1 && !is_row(it.0)).map(|it| *it.0));
+            let is_doubted = |&at: &usize| !counts[at] && !is_row(items[at], counts[at..].contains(&true));
+            doubted.extend((0..items.len()).filter(is_doubted).map(|at| items[at]));
         }
         rows.examples(&doubted)
     }
@@ -121,10 +123,13 @@ impl Skeleton {
         })
     }
 
-    /// The keys at which a row of the list at this `depth` says its own kind: its held values, and its words.
+    /// The keys at which a row of the list at this `depth` says its own kind: its held texts, and its words.
     fn telling(&self, interview: &Interview, path: &[usize], depth: usize) -> Vec<String> {
         let words = self.fields.iter().filter(|it| interview.fields[&it.0.name]["type"] == "word");
-        let held = self.held.iter().filter(|it| it.missing.is_none());
+        let held = self
+            .held
+            .iter()
+            .filter(|it| it.missing.is_none() && self.own(&it.path).text().is_some_and(is_said));
         let paths = words.map(|it| &it.1).chain(held.map(|it| &it.path));
         let keys = |inner: &Vec<usize>| {
             (depth + 1..inner.len()).fold(String::new(), |name, step| {
@@ -167,7 +172,7 @@ impl<'n> Rows<'n> {
                 .map(|(key, text)| (key.clone(), if self.telling.contains(key) { *text } else { "" }));
             let words = own.iter().map(|(key, text)| (key.clone(), without_figures(text)));
             let new = words.filter(|it| it.1.contains(char::is_alphabetic) && !self.words.contains(it));
-            let wording = String::from_iter(new.map(|it| format!("{:?} ", shortened(&it.1))));
+            let wording = String::from_iter(new.map(|it| format!("{} {:?} ", it.0, shortened(&it.1))));
             sorts.entry(sort.collect()).or_default().entry(wording).or_default().push(item);
         }
         let lines = |wordings: BTreeMap<String, Vec<&Node>>| {
@@ -179,6 +184,15 @@ impl<'n> Rows<'n> {
             Vec::from_iter(wordings.iter().take(MAX_WORDINGS).map(line))
         };
         sorts.into_values().flat_map(lines).collect()
+    }
+
+    /// Whether `item` says nothing at a key where the rows that count are silent.
+    fn has_only_usual_keys(&self, item: &Node) -> bool {
+        let is_usual = |(key, text): &(String, &str)| {
+            let mut usual = self.words.iter().filter(|it| it.0 == *key);
+            usual.any(|it| is_said(&it.1) || it.1 == without_figures(text))
+        };
+        leaves(item).iter().all(|it| is_usual(it) || !it.1.contains(char::is_alphabetic) || it.1 == "null")
     }
 
     /// Whether `item` is a row of another kind: it has a number of its own, as an account does, and no word but its kind
@@ -198,6 +212,11 @@ impl<'n> Rows<'n> {
             |(key, text): &(String, &str)| self.words.contains(&(key.clone(), without_figures(text)));
         free.iter().any(is_number) && free.iter().all(|it| is_number(it) || is_usual(it))
     }
+}
+
+/// Whether a value is a word or a code. A flag or a blank can't be a row's own kind, and may only lack a title.
+fn is_said(text: &str) -> bool {
+    text.contains(char::is_alphanumeric) && !["null", "true", "false"].contains(&text)
 }
 
 fn leaves(node: &Node) -> Leaves<'_> {

@@ -217,7 +217,7 @@ fn the_rows_that_a_pattern_takes_keep_their_flags_and_gain_no_key_of_other_rows(
     let rows = format!(r#"{pay},{{"id":"t2","memo":"SHOP","sum":"-4.00","pending":true,"frozen":true}}"#);
     let of = |row: &str| format!(r#"{{"name":"Cy","rows":[{row}]}}"#);
     for take in ["*PAYROLL*", "ACME*"] {
-        income(&rows, &format!("set kind.take={take}")).judge(
+        income(&rows, &format!("set kind.take={take}; free pay.headings")).judge(
             &[&of(pay)],
             &[&of(&pay.replace("false", "true")), &of(&pay.replace("false", r#"false,"frozen":true"#))],
         );

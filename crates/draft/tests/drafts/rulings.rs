@@ -126,7 +126,7 @@ fn no_change_loosens_a_held_literal_or_a_key_that_is_held_to_be_missing() {
     let own = r#"{"sum":"6000.50","isDebt":false,"liens":[]}"#;
     let rows = format!(r#"{own},{{"sum":"7.00","isDebt":true,"liens":[],"frozen":true}}"#);
     let said = "name holder=Ann; amount funds=6000.50; set funds.at_least=5000; hold accounts.isDebt; hold accounts.liens; \
-                hold accounts.frozen";
+                hold accounts.frozen; free funds.headings";
     let outcome = draft(JSON, &[&of("Ann", &rows), &of("Bob", &rows)], said);
     outcome.judge(&[&of("Cy", own)], &[]);
     let (template, head) = (Template::parse(outcome.text()).unwrap(), head(JSON));

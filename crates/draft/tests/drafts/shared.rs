@@ -30,7 +30,7 @@ fn a_row_that_sums_up_others_is_put_to_the_author() {
         let rows = rows.iter().map(|(name, sum)| format!(r#"{{"name":"{name}","sum":"{sum}"}},"#));
         format!(r#"{{"rows":[{}{{}}]}}"#, String::from_iter(rows))
     };
-    let said = &format!("{FUNDS}; set funds.list2=2");
+    let said = &format!("{FUNDS}; set funds.list2=2; free funds.headings");
     let drafted = |own: &[_], other: &[_]| draft(JSON, &[&of(own), &of(other)], said);
     let [main, spare, total] = [("Main", "$6,000.50"), ("Spare", "$3,000.00"), ("In all", "$9,000.50")];
     let [small, its_total] = [("Kids", "$1.25"), ("In all", "$1.25")];

@@ -124,7 +124,7 @@ fn each_outer_row_gives_an_amount_unless_the_author_says_otherwise() {
     let loan = |kinds: &str| json!({"no": "a", "sums": Vec::from_iter(kinds.split_whitespace().map(|it| json!({"kind": it, "sum": "300.50"})))});
     let of = |name: &str, loans: &[&str]| json!({"name": name, "loans": Vec::from_iter(loans.iter().map(|it| loan(it)))});
     let said = format!(
-        "{OWED}; word kind=booked; set kind.skip=expected; set debt.end2=fewer_than:9; free debt.unread"
+        "{OWED}; word kind=booked; set kind.skip=expected; set debt.end2=fewer_than:9; free debt.unread; free debt.headings"
     );
     let both = "booked expected";
     let lacking = [of("Cy", &[both, "expected"]), of("Cy", &["", both]), of("Cy", &["expected"])]
@@ -271,7 +271,21 @@ fn a_heading_among_the_rows_of_json_is_doubted() {
     let said = "name holder=Ann; amount funds=300.50; set funds.at_least=200; free rest";
     let drafted = |items: Value| of_json(["Ann", "Bob"].map(|name| of(name, &items)), said);
     drafted(json!([heading, row])).doubts("funds.headings", "Loans");
-    drafted(json!([row, heading])).text();
+    // No sample has a loan, and a borrower may.
+    drafted(json!([row, heading])).doubts("funds.headings", "Loans");
+    drafted(json!([row])).text();
+}
+
+#[test]
+fn a_title_that_only_the_first_row_under_it_has_is_doubted() {
+    for none in [Value::Null, "".into()] {
+        let row = |number: usize, title: Value, sum: &str| json!({"no": number.to_string(), "title": title, "sum": sum});
+        let of = |(name, own, sum): (&str, usize, &str)| json!({"name": name, "items": [row(own, none.clone(), sum), row(own + 1, "Loans".into(), "90.00")]});
+        let said =
+            "name holder=Ann; amount funds=300.50; set funds.at_least=200; hold items.title; free rest";
+        of_json([("Ann", 4410, "300.50"), ("Bob", 7720, "812.25")].map(of), said)
+            .doubts("funds.headings", "Loans");
+    }
 }
 
 #[test]
