@@ -245,7 +245,7 @@ fn under_a_limit_a_skip_has_no_digit_or_is_doubted() {
         .judge(&[&of("Cards", "Loan|$1.00")], &[&of("Mortgage $90,000.00", "Loan|$1.00")]);
     drafted(&samples("3 messages"), &said).doubts("debt.skipped", "<nav>");
     let accepted = drafted(&samples("3 messages"), &format!("{said}; free debt.skipped"));
-    Template::parse(&accepted.text()).unwrap().check_faults().unwrap();
+    Template::parse(accepted.text()).unwrap().check_faults().unwrap();
 
     let of = |name: &str| json!({"name": name, "loans": [{"no": "a", "sum": "300.50"}], "cards": []});
     of_json([of("Ann"), of("Bob")], &format!("{OWED}; free cards")).doubts("debt.skipped", "cards");
@@ -259,7 +259,7 @@ fn balances_that_are_added_up_over_several_fetches_are_doubted() {
         paged(3.into(), [vec![of("10203")], vec![of("40506")]], &said)
     };
     drafted("").doubts("funds.moved", "");
-    Template::parse(&drafted("free funds.moved").text()).unwrap().check_faults().unwrap();
+    Template::parse(drafted("free funds.moved").text()).unwrap().check_faults().unwrap();
     drafted("date day=2027-01-08; set day.from=2027-01-01").text();
 }
 
@@ -334,4 +334,30 @@ fn groups_of_json_that_every_sample_has_are_doubted_whether_their_titles_are_hel
     of_json(samples.clone(), &format!("{said}; hold groups.title=Loans|Cards"))
         .doubts("debt.missing", "Cards");
     of_json(samples, &said).doubts("debt.missing", "group 2");
+}
+
+#[test]
+#[should_panic(expected = "Loans")]
+fn known_issue_a_heading_that_differs_from_a_row_only_in_free_text_is_not_doubted() {
+    let of = |name: &str, rows: [(&str, &str); 3]| json!({"name": name, "items": rows.map(|(nick, sum)| json!({"nick": nick, "sum": sum}))});
+    let samples = [
+        of("Ann", [("Roof", "300.50"), ("Loans", "0.00"), ("Car", "41.00")]),
+        of("Bob", [("Trip", "812.25"), ("Loans", "0.00"), ("Boat", "77.00")]),
+    ];
+    let debtor = of("Cy", [("Kids", "1.00"), ("Loans", "0.00"), ("House", "900.00")]);
+    of_json(
+        samples,
+        "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; free rest",
+    )
+    .judge(&[], &[&debtor.to_string()]);
+}
+
+#[test]
+#[should_panic(expected = "a balance passes for a payment")]
+fn known_issue_balances_with_a_date_are_added_up_over_several_fetches_unasked() {
+    let of =
+        |id: &str| json!({"id": id, "accounts": [{"no": "a7", "asOf": "2027-01-08", "balance": "300.50"}]});
+    let said = "id row=a7; amount funds=300.50; set funds.sum_at_least=5000; date day=2027-01-08; set day.from=2027-01-01";
+    let outcome = paged(3.into(), [vec![of("10203")], vec![of("40506")]], said);
+    assert!(!matches!(outcome, Outcome::Wrote(_)), "a balance passes for a payment");
 }

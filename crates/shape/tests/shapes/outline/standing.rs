@@ -114,6 +114,18 @@ fn no_amendment_moves_titles_wherever_they_stand_and_whatever_their_markup() {
 }
 
 #[test]
+#[should_panic(expected = "an amendment can swap the columns")]
+fn known_issue_an_amendment_moves_titles_of_unlike_markup_in_a_footer() {
+    let layout = |rows: &str, [one, two]: [&str; 2]| {
+        format!("<ul>{rows}</ul><footer><b>{one}</b><i>{two}</i></footer>")
+    };
+    let outline =
+        layout("{rows accounts}<li><b>{funds}</b><i>{like funds}</i></li>{end}", ["Balance", "Limit"]);
+    let page = layout("<li><b>$9,000.00</b><i>$12.00</i></li>", ["Limit", "Balance"]);
+    assert!(!is_amendable(&outline, one(), &page), "an amendment can swap the columns");
+}
+
+#[test]
 fn no_amendment_moves_the_titles_of_columns() {
     let cells = |tag: &str, texts: &str| -> String {
         texts.split(' ').map(|it| format!("<{tag}>{}</{tag}>", it.replace('_', " "))).collect()
