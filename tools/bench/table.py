@@ -94,6 +94,9 @@ GUARDS: dict[str, Callable[[Bench], str]] = {
     "narrow-tcp": partial(median, "--request 6144 --link 2/10/150,tcp", proofs=1),
     "loss": partial(median, "--link 20/100/40,loss=0.5", proofs=9),
     "pauses-tcp": partial(pausing, "1.5/6/120/150,tcp,pause=900/5000"),
+    "impatient": partial(
+        median, "--request 8192 --link 1/4/100 --bank-patience 10s", proofs=1
+    ),
     "template": partial(median, "--template 2"),
     "phones": partial(
         tail,

@@ -276,6 +276,14 @@ impl Channel {
         Ok(is_due)
     }
 
+    /// The bytes of expected parcels that have yet to come.
+    pub fn outstanding(&self) -> usize {
+        self.due
+            .iter()
+            .map(|(lane, len)| len.saturating_sub(self.arrived.get(lane).map_or(0, Vec::len)))
+            .sum()
+    }
+
     /// Sends the queued messages and every posted parcel.
     pub async fn deliver_all(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.flush(link).await?;

@@ -113,6 +113,11 @@ impl Prepared {
         Ok(self)
     }
 
+    /// The bytes of the set-up's bulk that are still to come, after [`hasten`](Self::hasten).
+    pub fn bulk_left(&mut self) -> usize {
+        self.joint.channel().outstanding()
+    }
+
     /// Moves the rest of the set-up's bulk now. Otherwise it travels during the handshake's round
     /// trips, which is quicker in all, but on a slow link keeps the server waiting.
     pub async fn complete(mut self, link: &mut impl Link) -> Result<Self, Failure> {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use blindnotary_session::Plan;
 
+use super::patience::LONGEST_TRIAL;
+
 /// The longest that a server is kept from its dial to the request, if that can be helped. Some allow only 10 s.
 const LONGEST_WAIT: Duration = Duration::from_secs(9);
 /// The wait that a borrower aims for where it can choose when to dial. That leaves room for a link that slows down, and
@@ -64,16 +66,32 @@ impl Gauge {
         self.forecast(plan, round_trip).0 < patience.mul_f64(USED_PATIENCE)
     }
 
+    /// Whether it is time to complete the set-up, because the linear test alone would outlast the server's `patience`. That is
+    /// judged once two thirds of the bulk have shown the rate. The fold's round trips and upload hide behind the `bulk_left`.
+    pub fn must_fold(&self, plan: Plan, round_trip: Duration, bulk_left: u64, patience: Duration) -> bool {
+        let ((forecast, is_for_bytes), ahead) = (self.forecast(plan, round_trip), self.time_for(bulk_left));
+        let longest = (patience + ahead).min(LONGEST_TRIAL).mul_f64(USED_PATIENCE).max(LONGEST_WAIT);
+        bulk_left <= self.received() / 2 && is_for_bytes && forecast > ahead + longest
+    }
+
+    fn received(&self) -> u64 {
+        self.0.last().map_or(0, |it| it.1)
+    }
+
     /// How long a server that was dialled now would wait, and whether fewer bytes would shorten that.
     fn forecast(&self, plan: Plan, round_trip: Duration) -> (Duration, bool) {
+        let download = self.time_for((plan.cost().traffic as u64).saturating_sub(self.received()));
+        let round_trips = round_trip * (plan.round_trips() - ROUND_TRIPS_OUTSIDE);
+        (download.max(round_trips) + round_trip * ROUND_TRIPS_ALONE, download > round_trips)
+    }
+
+    /// How long so many more `bytes` would take.
+    fn time_for(&self, bytes: u64) -> Duration {
         let [(began, _), (now, received)] =
             [self.0.first(), self.0.last()].map(|it| it.copied().unwrap_or_default());
         // The first half of the bytes shows only TCP's slow start.
         let (since, earlier) = self.0.iter().rfind(|it| it.1 <= received / 2).copied().unwrap_or((began, 0));
-        let left = (plan.cost().traffic as u64).saturating_sub(received);
-        let download = (now - since).mul_f64(left as f64 / (received - earlier).max(1) as f64);
-        let round_trips = round_trip * (plan.round_trips() - ROUND_TRIPS_OUTSIDE);
-        (download.max(round_trips) + round_trip * ROUND_TRIPS_ALONE, download > round_trips)
+        (now - since).mul_f64(bytes as f64 / (received - earlier).max(1) as f64)
     }
 }
 
@@ -136,5 +154,20 @@ mod tests {
             gauge.may_dial(plan, Duration::from_millis(round_trip_ms))
         };
         assert_eq!([may_dial(5, 100), may_dial(6, 100), may_dial(6, 900)], [true, false, true]);
+    }
+
+    #[test]
+    fn a_fold_begins_while_bulk_is_left_and_only_if_no_patience_that_can_be_shown_would_do() {
+        let plan = Plan::cold(Mode::default(), 8192).unwrap();
+        let rate = plan.cost().traffic as u64 / 50;
+        // The whole download takes 50 s. These are the seconds of it that the test and the rest of the bulk take.
+        let must_fold = |test: u64, bulk: u64, patience| {
+            let past = 50 - test - bulk;
+            let gauge = Gauge(vec![(Duration::ZERO, 0), (Duration::from_secs(past), past * rate)]);
+            gauge.must_fold(plan, Duration::from_millis(50), bulk * rate, Duration::from_secs(patience))
+        };
+        assert!(must_fold(12, 10, 0) && must_fold(16, 10, 20) && must_fold(12, 0, 15));
+        assert!(!must_fold(8, 10, 0) && !must_fold(12, 10, 10) && !must_fold(12, 0, 20));
+        assert!(!must_fold(16, 20, 0), "the rate isn't known well yet");
     }
 }

@@ -9,10 +9,10 @@ use blindnotary_transport::{Platform, server::Server};
 use futures::FutureExt;
 
 /// The longest that the connection is kept. A bank allows 30 s.
-const LONGEST_TRIAL: Duration = Duration::from_secs(20);
+pub const LONGEST_TRIAL: Duration = Duration::from_secs(20);
 
 /// Leaves the server that `greeting` brings waiting. Each call of the result looks at it, and says how long it has been seen
-/// to wait. Dropping the result hangs up.
+/// to wait, or zero once it has hung up. Dropping the result hangs up.
 pub fn try_out<'a, P: Platform>(
     greeting: impl Future<Output = Option<Server<'a, P>>>,
 ) -> impl FnMut() -> Duration {
@@ -23,7 +23,11 @@ pub fn try_out<'a, P: Platform>(
         }
         waiting.take_if(|server| match server.receive().now_or_never() {
             Some(Ok([_, ..])) => false,
-            Some(_) => true,
+            // Its limit is then just what it has shown, which leaves no room for a forecast that falls short.
+            Some(_) => {
+                shown = Duration::ZERO;
+                true
+            }
             None => {
                 shown = (server.platform.now() - server.connected).min(LONGEST_TRIAL);
                 shown == LONGEST_TRIAL

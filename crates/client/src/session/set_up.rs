@@ -124,7 +124,7 @@ impl<P: Platform> Admitted<P> {
         gauge.note(begun.at, 0);
         let mut prepared = self.gauged(context, &mut gauge, begun.preparing.finish(&mut link)).await?;
         // More is on its way. With it a window may leave slow start, or the rest fit the patience of a new connection.
-        let is_enough = |gauge: &Gauge, plan| gauge.course(plan, notary.round_trip) == Course::CarryOn;
+        let is_enough = |gauge: &Gauge, prepared: &mut _| self.course(prepared, gauge) == Course::CarryOn;
         self.read_until(context, (&mut prepared, &mut gauge), is_enough).await?;
         Ok((prepared, gauge))
     }
@@ -134,11 +134,11 @@ impl<P: Platform> Admitted<P> {
         &self,
         context: &Context<P>,
         (prepared, gauge): (&mut borrower::Prepared, &mut Gauge),
-        mut is_enough: impl FnMut(&Gauge, Plan) -> bool,
+        mut is_enough: impl FnMut(&Gauge, &mut borrower::Prepared) -> bool,
     ) -> Result<(), Error> {
         let mut link = self.notary.link.clone();
         let reading = async {
-            while !is_enough(gauge, prepared.plan()) && prepared.read_on(&mut link).await? {
+            while !is_enough(gauge, prepared) && prepared.read_on(&mut link).await? {
                 gauge.note(context.platform.now(), link.traffic().received);
             }
             Ok(())
@@ -179,19 +179,17 @@ impl<P: Platform> Admitted<P> {
         }
         let notary = &self.notary;
         let mut prepared = notary.step(Phase::SETUP, prepared.hasten(&mut notary.link.clone())).await?;
-        let mut fits = move |gauge: &Gauge, plan| gauge.fits(plan, notary.round_trip, patience());
-        let is_enough = |gauge: &Gauge, plan| fits(gauge, plan) || gauge.may_dial(plan, notary.round_trip);
+        let (mut is_patient, mut must_fold) = (false, false);
+        let is_enough = |gauge: &Gauge, prepared: &mut borrower::Prepared| {
+            let (plan, shown) = (prepared.plan(), patience());
+            is_patient = gauge.fits(plan, notary.round_trip, shown);
+            must_fold = gauge.must_fold(plan, notary.round_trip, prepared.bulk_left() as u64, shown);
+            is_patient || must_fold || gauge.may_dial(plan, notary.round_trip)
+        };
         self.read_until(context, (&mut prepared, &mut gauge), is_enough).await?;
-        let is_patient = fits(&gauge, prepared.plan());
-        drop(fits);
-        Ok(if is_patient {
-            (Sequel::DialPatient, prepared)
-        } else if self.course(&prepared, &gauge) == Course::Download {
-            // The linear test is still too long, and a complete set-up folds it.
-            (Sequel::Dial, self.complete(prepared).await?)
-        } else {
-            (Sequel::Dial, prepared)
-        })
+        drop(patience);
+        let sequel = if is_patient { Sequel::DialPatient } else { Sequel::Dial };
+        Ok((sequel, if must_fold { self.complete(prepared).await? } else { prepared }))
     }
 
     /// Moves the rest of the bulk now.
