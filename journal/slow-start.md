@@ -38,6 +38,6 @@ P's upload of 110 KB takes three round trips in its own slow start, and the gaug
 
 ## What stands in the way
 
-Three things start slowly at once, and mending one leaves the others. With a first window of 100 packets, P's receive window of 64 KB held N back for 0.3 s. N then idled, since [its first flights are small](short-towers.md#the-other-changes), until P's upload had come through its own slow start. The key exchange began at the same moment as before. So we took the advice to widen that window out of the operators' pages.
+Three things start slowly at once, and mending one leaves the others. With a first window of 100 packets, P's receive window of 64 KB held N back for 0.3 s. N then idled, since [its first flights are small](short-towers.md#the-other-changes), until P's upload had come through its own slow start. The key exchange began at the same moment as before, and 2 KB gained only 0.06 s. So we took the advice to widen that window out of the operators' pages.
 
 A link with no slow start at all meets the target by 0.3 s, which the bank's slow start takes. So 5.3 s needs wide first windows in both directions, which no program can set on TCP, or four round trips fewer.
