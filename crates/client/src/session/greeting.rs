@@ -51,7 +51,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         };
         let waits_long = matches!(sequel, Sequel::DialPatient);
         let mut said = match sequel {
-            Sequel::Greeted(said) => said,
+            Sequel::Greeted(said) => *said,
             Sequel::Dial | Sequel::DialPatient => {
                 admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, terms, is_ahead)).await?
             }

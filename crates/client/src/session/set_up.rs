@@ -82,7 +82,7 @@ pub type Answered<'a, P> = Said<(Server<'a, P>, Greeting, borrower::ClientValues
 /// What is to be done about the server once the set-up has gone far enough.
 pub enum Sequel<'a, P: Platform> {
     /// It has been greeted, and can wait for the rest.
-    Greeted(Answered<'a, P>),
+    Greeted(Box<Answered<'a, P>>),
     /// It is dialled now, and the rest is brief enough for any server.
     Dial,
     /// It is dialled now, and has been seen to wait long enough in the middle of a handshake.
@@ -238,7 +238,7 @@ impl<P: Platform> Admitted<P> {
         };
         let (prepared, gauge) = output(set_up).await?;
         if let Some(said) = said {
-            return Ok((Sequel::Greeted(said), prepared));
+            return Ok((Sequel::Greeted(said.into()), prepared));
         }
         let patience = patience::try_out(async move { Some(output(greeting.as_mut()).await.ok()?.ok()?.0) });
         on_heap(|| self.download_ahead(context, prepared, gauge, patience)).await
