@@ -282,6 +282,14 @@ impl Search {
                 chosen.push(it);
             }
         }
+        // A notary may have been lost with its region, and a spare can't wait to find that out.
+        if self.purpose == Purpose::Spare {
+            for &it in open.iter().filter(|it| it.class == first.class && it.node.region.is_some()) {
+                if chosen.iter().all(|other| other.node.region != it.node.region) {
+                    chosen.push(it);
+                }
+            }
+        }
         chosen.truncate(MAX_EXPLORING);
         chosen
     }

@@ -311,6 +311,20 @@ fn a_spare_is_sought_beyond_a_large_region_that_has_lost_the_log() {
 }
 
 #[test]
+fn a_spare_is_sought_in_every_region_at_once_and_taken_nearby_if_it_can_be() {
+    for (is_lost, region, dial_ms) in [(false, "r0", 80), (true, "r2", 380)] {
+        let mut nodes = fleet(20, &[80, 480, 380]);
+        let mut borrower = Borrower::cold(&nodes, true, 0);
+        let first = borrower.find(Session, &nodes).unwrap().reply.name.clone();
+        borrower.chooser.cover(&first);
+        nodes[..20].iter_mut().filter(|_| is_lost).for_each(|node| node.dial_ms = None);
+        let began = borrower.now;
+        assert_eq!(borrower.find(Spare, &nodes).unwrap().region, region);
+        assert_eq!(borrower.now - began, dial_ms * MS);
+    }
+}
+
+#[test]
 fn a_far_borrower_goes_twice_as_far_only_to_avoid_a_full_region() {
     for (load, region) in [(Load(1500), "r0"), (Load(4000), "r1")] {
         let mut nodes = fleet(3, &[240, 480]);
