@@ -16,12 +16,14 @@ pub(super) struct Heavy {
     /// In order.
     tenants: Arc<[TenantTag]>,
     until: Duration,
+    /// Whether the log has named any since the notary last had room.
+    has_flooded: bool,
 }
 
 impl Heavy {
     pub fn advance(&mut self, now: Duration) {
         if now >= self.until {
-            self.tenants = Arc::default();
+            (self.tenants, self.has_flooded) = Default::default();
         }
     }
 
@@ -37,7 +39,13 @@ impl Heavy {
     }
 
     pub fn replace(&mut self, tenants: Arc<[TenantTag]>, now: Duration) {
+        self.has_flooded |= !tenants.is_empty();
         (self.tenants, self.until) = (tenants, now + BELIEVED_FOR);
+    }
+
+    /// Whether the log says that the fleet is only a little short of room, and the crowd isn't what a flood has left.
+    pub fn is_shortage_mild(&self, now: Duration) -> bool {
+        now < self.until && !self.has_flooded
     }
 
     pub fn contains(&self, tenant: TenantTag) -> bool {

@@ -122,11 +122,12 @@ impl Queue {
     /// The next hello of each tenant, in the order of their turns. It is the oldest from the sources that have the fewest
     /// sessions, so a flood by one address or ticket doesn't hold up the rest of its tenant. A session counts until its
     /// work has drained, and against its address for as long as it is `running`. Only hellos that `may_start` count,
-    /// and only if the link `has_room` for their tenant.
+    /// and only if the link `has_room` for their tenant. Those that came after `passing_ms` have no turn yet, and follow by age.
     pub fn heads(
         &self,
         tenants: &Tenants,
         heavy: &Heavy,
+        passing_ms: i64,
         running: &Shares<Origin>,
         has_room: impl Fn(&Arc<str>) -> bool,
         may_start: impl Fn(Rank) -> bool,
@@ -142,7 +143,8 @@ impl Queue {
         let head = |line: &Line| {
             let ready = line.iter().filter(|(rank, _)| may_start(**rank));
             let (_, rank) = ready.map(|(rank, waiter)| (sessions(waiter), *rank)).min()?;
-            Some((line[&rank].turn(tenants, heavy, rank), rank))
+            let turn = if rank.0 <= passing_ms { line[&rank].turn(tenants, heavy, rank) } else { u64::MAX };
+            Some((turn, rank))
         };
         let lines = self.lines.iter().filter(|(tenant, _)| has_room(tenant));
         let mut heads = Vec::from_iter(lines.filter_map(|(_, line)| head(line)));

@@ -310,6 +310,19 @@ fn a_tenant_that_has_had_little_passes_those_that_have_had_much_though_their_lin
 }
 
 #[test]
+fn a_short_wait_is_shared_only_while_the_log_has_seen_no_flood() {
+    let passes = |words: &[&[TenantTag]], waited_s| {
+        let mut ledger = busy();
+        words.iter().for_each(|heavy| ledger.set_heavy((*heavy).into()));
+        ledger.ask(request(owner("first", 1), 9));
+        let small = ledger.ask(request(owner("small", 2), waited_s));
+        starts(&mut ledger)[0] == small
+    };
+    assert!(!passes(&[&[]], 0) && passes(&[&[]], 4));
+    assert!(passes(&[], 0) && passes(&[&[tag("other")]], 0) && passes(&[&[tag("other")], &[]], 0));
+}
+
+#[test]
 fn a_thousand_tenants_wait_in_no_longer_a_line_than_one_and_are_then_forgotten() {
     let flood = |tenants: u32| {
         let mut ledger = busy();

@@ -113,6 +113,16 @@ fn nobody_fails_when_a_region_is_lost_at_three_fifths_of_capacity() {
     }
 }
 
+/// The others are then asked for a tenth more than they can make. Turns alone give the largest tenant all of that.
+#[test]
+fn twenty_four_tenants_share_the_backlog_of_a_lost_region() {
+    let weights = Vec::from_iter((1..=24).map(|rank| (1.0 / f64::from(rank)).to_string())).join(",");
+    let fleet = "--notaries 48 --distances a:b=80,b:c=150,a:c=200 --capacity 4 --towers --slow-start 1";
+    let runs = runs(0.73, fleet, &format!("--tenants {weights} --lose b --at 5s --duration 35s"));
+    let p99 = runs.map(|(report, _)| report.of(|visit| visit.came_in(5..35)).p99);
+    assert!(p99.iter().all(|&p99| p99 <= 12.0), "{p99:?}");
+}
+
 #[test]
 fn nobody_fails_in_a_burst_of_eighty_behind_100_mbit() {
     let narrow = "--notaries 1 --distances a:b=0 --appends 20ms --link-mbit 100 --tenants 1";
