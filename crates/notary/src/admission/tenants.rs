@@ -99,7 +99,7 @@ impl Tenants {
     }
 
     /// Notes a refusal of a borrower who came at `since_ms`, with its bytes if it had no place. Returns the bytes of all
-    /// tenants' sessions that will start before there is room for it.
+    /// tenants' sessions that will start before there is room for it, at most those that have been turned away.
     pub fn turn_away(&mut self, tenant: &Arc<str>, since_ms: i64, newcomers_bytes: Option<u64>) -> u64 {
         let account = self.accounts.entry(tenant.clone()).or_default();
         if let Some(bytes) = newcomers_bytes {
@@ -109,7 +109,9 @@ impl Tenants {
             account.away.insert(latest_ms, account.room_at(latest_ms) + bytes);
         }
         let ahead = account.room_at(since_ms) - account.passed;
-        (ahead as f64 / self.full_share.max(1.0 / self.expected.len().max(1) as f64)) as u64
+        let in_turns = (ahead as f64 / self.full_share.max(1.0 / self.expected.len().max(1) as f64)) as u64;
+        // Newcomers may stop coming, and then there is room once all who are away have been served.
+        in_turns.min(self.accounts.values().map(|it| it.room_at(i64::MAX) - it.passed).sum())
     }
 
     /// Notes that a refused borrower was told to come back at this time.

@@ -378,6 +378,22 @@ fn a_full_queue_refuses_its_youngest_with_hints_in_order_and_takes_an_older_or_a
 }
 
 #[test]
+fn no_hint_outlasts_the_whole_crowd_however_many_tenants_take_turns() {
+    let longest_hint = |tenants: u32| {
+        let mut ledger = busy();
+        for address in 0..300 {
+            let tenant = if address % 2 == 0 { 0 } else { address % tenants };
+            ledger.ask(request(owner(&tenant.to_string(), address), 0));
+        }
+        let hint =
+            |(_, order)| if let Order::Refuse(full) = order { full.retry_after } else { Duration::ZERO };
+        ledger.take_orders().into_iter().map(hint).max().unwrap()
+    };
+    let (alone, among_many) = (longest_hint(1), longest_hint(23));
+    assert!(among_many <= alone && alone < RETRY.1, "{alone:?} and {among_many:?}");
+}
+
+#[test]
 fn a_hello_that_finds_no_memory_waits_for_it_but_is_answered_before_its_borrower_gives_up() {
     let mut ledger = Admission::new(Capacity { memory: cost(2048).memory as u64, ..ROOMY });
     let [first, second, third] = [1, 2, 3].map(|address| ledger.ask(request(owner("a", address), 0)));
