@@ -50,10 +50,8 @@ fn a_tenth_too_many_are_served_nearly_oldest_first() {
     assert_nearly_oldest_first(1.1, "");
 }
 
-/// Tenants take turns, so the largest bears nearly all of an overload.
 #[test]
-#[should_panic(expected = "over a quarter longer")]
-fn known_issue_tenants_turns_lengthen_the_p99_of_an_overload_by_over_a_quarter() {
+fn tenants_turns_lengthen_the_p99_of_a_mild_overload_by_at_most_a_quarter() {
     let all = runs(1.1, ONE_SITE, "").map(|(report, _)| disorder(&report, |_| true));
     assert!(all.iter().all(|&disorder| disorder <= 1.25), "over a quarter longer: {all:?}");
 }
