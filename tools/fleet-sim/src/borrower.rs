@@ -18,7 +18,6 @@ use blindnotary_trust::{PLACE_LIFETIME_MS, RootKey};
 use blindnotary_wire::{Load, Priority, Reason, Refusal};
 use futures::FutureExt;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 
 use crate::connection::Connection;
 use crate::notary::{Notary, OTHER_ROUND_TRIPS, Path, STEPS, Stretch};
@@ -76,12 +75,11 @@ pub(crate) struct Borrower {
 
 impl Borrower {
     /// A cold start: it remembers nothing of any notary.
-    pub fn arrive(id: usize, visit: Visit, fleet: &Fleet, agenda: &mut Agenda) -> Self {
+    pub fn arrive(id: usize, visit: Visit, request: usize, fleet: &Fleet, agenda: &mut Agenda) -> Self {
         let (memory, now) = (Memory::default(), agenda.now);
         let chooser = Chooser::new(&fleet.listed, memory.clone(), agenda.rng.random(), now);
         let machine = Machine::new(Roster::new(RootKey::from_bytes([0; 32]), chooser, memory));
-        let request = fleet.scenario.requests.choose(&mut agenda.rng).expect("the list has a default");
-        let plan = fleet.scenario.plan(*request);
+        let plan = fleet.scenario.plan(request);
         let mut borrower = Self {
             id,
             visit,

@@ -60,7 +60,7 @@ pub(crate) enum Event {
     },
 }
 
-/// The clock, what is due, and the run's one source of chance.
+/// The clock, what is due, and the source of chance for all that depends on the fleet's decisions.
 pub(crate) struct Agenda {
     pub now: Duration,
     pub rng: ChaCha8Rng,
@@ -151,7 +151,12 @@ impl Borrowers {
 pub fn run(scenario: &Scenario) -> Result<Report> {
     scenario.check()?;
     let regions = scenario.distances.names();
-    let rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+    // Streams of their own keep a seed's borrowers and machines the same, whatever the fleet decides.
+    let [rng, mut arrivals, mut speeds] = [0, 1, 2].map(|stream| {
+        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        rng.set_stream(stream);
+        rng
+    });
     let notaries: Vec<_> = (0..scenario.notaries.into()).map(|id| Notary::new(id, scenario)).collect();
     let listed = notaries.iter().map(|it| format!("{}={}", regions[it.region], it.address())).collect();
     let reported = vec![Vec::new(); regions.len()];
@@ -187,17 +192,18 @@ pub fn run(scenario: &Scenario) -> Result<Report> {
             Event::Arrival { in_burst } => {
                 let (rate, end, tenant) = match scenario.burst.filter(|_| in_burst) {
                     Some(rate) => (rate, scenario.at + scenario.burst_for, 0),
-                    None => (scenario.rate, scenario.duration, tenants.sample(&mut agenda.rng)),
+                    None => (scenario.rate, scenario.duration, tenants.sample(&mut arrivals)),
                 };
-                let mut visit = Visit::new(now, shares.sample(&mut agenda.rng), tenant);
-                if scenario.prepared > 0 && agenda.rng.random_ratio(scenario.prepared, 100) {
+                let mut visit = Visit::new(now, shares.sample(&mut arrivals), tenant);
+                if scenario.prepared > 0 && arrivals.random_ratio(scenario.prepared, 100) {
                     (visit.arrived, visit.began_early) = (now + scenario.login, true);
                 }
-                visit.is_slow = scenario.slow > 0 && agenda.rng.random_ratio(scenario.slow, 100);
+                visit.is_slow = scenario.slow > 0 && arrivals.random_ratio(scenario.slow, 100);
+                let request = *scenario.requests.choose(&mut arrivals).expect("the list has a default");
                 let id = borrowers.visits.len();
-                borrowers.present.insert(id, Borrower::arrive(id, visit, &fleet, &mut agenda));
+                borrowers.present.insert(id, Borrower::arrive(id, visit, request, &fleet, &mut agenda));
                 borrowers.visits.push(visit);
-                let next = now + Duration::from_secs_f64(-(1.0 - agenda.rng.random::<f64>()).ln() / rate);
+                let next = now + Duration::from_secs_f64(-(1.0 - arrivals.random::<f64>()).ln() / rate);
                 if next < end {
                     agenda.at(next, Event::Arrival { in_burst });
                 }
@@ -209,7 +215,7 @@ pub fn run(scenario: &Scenario) -> Result<Report> {
             }),
             Event::Reports => {
                 fleet.hear_reports(now);
-                fleet.notaries.iter_mut().for_each(|notary| notary.drift(&mut agenda.rng));
+                fleet.notaries.iter_mut().for_each(|notary| notary.drift(&mut speeds));
                 if now < scenario.duration || !borrowers.present.is_empty() {
                     agenda.after(REPORT_INTERVAL, Event::Reports);
                 }
