@@ -113,11 +113,6 @@ pub(crate) fn hint_of(refusal: &Refusal) -> Duration {
     Duration::from_millis(refusal.retry_after_ms.unwrap_or(1000).max(100).into())
 }
 
-/// How much of the longest dial that counts as `nearest` is allowed for noise.
-fn noise_below(nearest: Duration) -> Duration {
-    MOST_NOISE.min((nearest + NOISE * 4) / 5)
-}
-
 /// What one request has learned about the nodes that could serve it.
 pub struct Chooser {
     nodes: Vec<Node>,
@@ -549,9 +544,7 @@ impl Chooser {
         if self.fixed {
             return Duration::ZERO;
         }
-        // Beyond the noise the whole difference counts, or every longer way would look shorter by that much.
-        let noise = if dial_time > nearest { noise_below(nearest) } else { Duration::ZERO };
-        (dial_time.max(nearest) + noise) * DIALS_IN_A_SESSION
+        dial_time.max(nearest) * DIALS_IN_A_SESSION
     }
 
     /// The wait that a load stands for.
