@@ -29,7 +29,12 @@ async fn a_proof_is_checked_against_the_live_log() {
         replicas.iter().for_each(|node| stage.cluster.restart(&node.name).unwrap());
     };
     let prove = async |stage: &Stage, name: &str| {
-        until("the log serves", async || log(stage, &["audit"]).code == 0).await;
+        // Just after a start, an audit may pass before it can keep the newest entries.
+        until("an audit has kept every entry", async || {
+            let audit = log(stage, &["audit"]);
+            audit.code == 0 && audit.ok()["resumed_at"] == audit.ok()["entries"]
+        })
+        .await;
         let proved = stage.proved().await;
         fs::write(stage.cluster.path(name), &proved.proof).unwrap();
         proved.verified.log_index()
