@@ -12,4 +12,4 @@
 
 **Cost.** One more object of about 2 KB for each segment.
 
-**Test.** `an_earlier_release_sees_that_an_archive_goes_on_past_a_segments_end`.
+**Test.** `an_earlier_release_sees_that_an_archive_goes_on_past_a_segments_end`. We also gave its two archives to the real 0.6.0, which said `cut_short` with the empty piece and not without it.
