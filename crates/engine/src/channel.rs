@@ -8,7 +8,6 @@
 //! where the receiver [collects](Channel::collect) it. Messages may overtake bulk that the link has yet to send.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use blindnotary_mpc::{Error, Link, Run};
@@ -72,6 +71,8 @@ pub struct Channel {
     outbox: Vec<u8>,
     inbox: VecDeque<u8>,
     unsent: VecDeque<Unsent>,
+    /// What the present call will hand to the link, all at once.
+    loaded: Vec<Run>,
     posted: u16,
     arrived: BTreeMap<u16, Vec<u8>>,
     /// The length of each parcel that is expected and not yet collected.
@@ -95,6 +96,7 @@ impl Channel {
             outbox: Vec::new(),
             inbox: VecDeque::new(),
             unsent: VecDeque::new(),
+            loaded: Vec::new(),
             posted: MESSAGES,
             arrived: BTreeMap::new(),
             due: BTreeMap::new(),
@@ -120,11 +122,8 @@ impl Channel {
 
     /// Sends the queued messages, and then as much of the granted bulk as has been posted.
     pub(super) async fn spend(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        self.flush(link).await?;
-        let size = self.flight + self.granted;
-        self.send_bulk(link, Pace::even(size)).await?;
-        self.granted = size - self.flight;
-        Ok(())
+        self.load_granted();
+        self.transmit(link).await
     }
 
     /// Changes the sizes to which flights are topped up.
@@ -139,8 +138,8 @@ impl Channel {
 
     /// Hands the queued messages to the link.
     pub async fn flush(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        let messages = std::mem::take(&mut self.outbox);
-        self.transmit_first(link, MESSAGES, messages).await
+        self.load_messages();
+        self.transmit(link).await
     }
 
     /// Ends this party's turn: sends the queued messages, then a slice of bulk behind them.
@@ -164,12 +163,12 @@ impl Channel {
     }
 
     async fn end_flight_at(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
-        self.spend(link).await?;
+        self.load_granted();
         if self.spoke {
-            self.send_bulk(link, pace).await?;
+            self.load_bulk(pace);
         }
         (self.flight, self.spoke, self.granted) = (0, false, 0);
-        Ok(())
+        self.transmit(link).await
     }
 
     /// Waits until `len` bytes of messages can be received at once.
@@ -235,8 +234,9 @@ impl Channel {
         parcel: Outgoing,
         bytes: &[u8],
     ) -> Result<(), Error> {
-        self.flush(link).await?;
-        self.transmit_first(link, parcel.0, bytes.to_vec()).await
+        self.load_messages();
+        self.load_whole(parcel.0, bytes.to_vec());
+        self.transmit(link).await
     }
 
     /// Makes room for the other party's next parcel.
@@ -251,10 +251,10 @@ impl Channel {
     pub async fn deliver(&mut self, link: &mut impl Link, parcel: Outgoing) -> Result<(), Error> {
         let position = self.unsent.iter().position(|unsent| unsent.lane == parcel.0);
         let Some(rest) = position.and_then(|position| self.unsent.remove(position)) else { return Ok(()) };
-        self.flush(link).await?;
-        self.transmit(link, &rest, rest.from..rest.bytes.len()).await?;
+        self.load_messages();
+        self.load(&rest, rest.bytes.len());
         self.flight -= rest.bytes.len() - rest.from;
-        Ok(())
+        self.transmit(link).await
     }
 
     /// Waits for the whole of a parcel.
@@ -286,8 +286,9 @@ impl Channel {
 
     /// Sends the queued messages and every posted parcel.
     pub async fn deliver_all(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        self.flush(link).await?;
-        self.send_bulk(link, Pace::even(usize::MAX)).await
+        self.load_messages();
+        self.load_bulk(Pace::even(usize::MAX));
+        self.transmit(link).await
     }
 
     /// Sends every posted parcel and waits for every expected one.
@@ -314,42 +315,61 @@ impl Channel {
         Ok(())
     }
 
-    /// Sends from the first parcels until the flight has the size that `pace` gives the next one.
-    async fn send_bulk(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
+    fn load_messages(&mut self) {
+        if !self.outbox.is_empty() {
+            let messages = std::mem::take(&mut self.outbox);
+            self.load_whole(MESSAGES, messages);
+        }
+    }
+
+    /// Loads the queued messages, and then as much of the granted bulk as has been posted.
+    fn load_granted(&mut self) {
+        self.load_messages();
+        let size = self.flight + self.granted;
+        self.load_bulk(Pace::even(size));
+        self.granted = size - self.flight;
+    }
+
+    /// Loads from the first parcels until the flight has the size that `pace` gives the next one.
+    fn load_bulk(&mut self, pace: Pace) {
         while let Some(size) =
             self.unsent.front().map(|next| if next.urgency == Urgency::Late { pace.late } else { pace.early })
             && let Some(mut parcel) = self.unsent.pop_front_if(|_| self.flight < size)
         {
             let end = parcel.bytes.len().min(parcel.from.saturating_add(size - self.flight));
-            self.transmit(link, &parcel, parcel.from..end).await?;
+            self.load(&parcel, end);
             parcel.from = end;
             if end < parcel.bytes.len() {
                 parcel.shed();
                 self.unsent.push_front(parcel);
             }
         }
-        Ok(())
     }
 
-    async fn transmit_first(&mut self, link: &mut impl Link, lane: u16, bytes: Vec<u8>) -> Result<(), Error> {
-        if bytes.is_empty() {
-            return Ok(());
+    fn load_whole(&mut self, lane: u16, bytes: Vec<u8>) {
+        let len = bytes.len();
+        self.load(&Unsent { lane, urgency: Urgency::First, bytes: bytes.into(), from: 0 }, len);
+    }
+
+    /// Loads a parcel's unsent bytes up to `end`.
+    fn load(&mut self, parcel: &Unsent, end: usize) {
+        if end > parcel.from {
+            self.flight += end - parcel.from;
+            self.spoke = true;
+            self.loaded.push(Run {
+                head: parcel.lane.to_be_bytes(),
+                bytes: parcel.bytes.clone(),
+                range: parcel.from..end,
+                gives_way: parcel.urgency != Urgency::First,
+            });
         }
-        let all = 0..bytes.len();
-        self.transmit(link, &Unsent { lane, urgency: Urgency::First, bytes: bytes.into(), from: 0 }, all)
-            .await
     }
 
-    async fn transmit(
-        &mut self,
-        link: &mut impl Link,
-        parcel: &Unsent,
-        range: Range<usize>,
-    ) -> Result<(), Error> {
-        self.flight += range.len();
-        self.spoke |= !range.is_empty();
-        let (head, gives_way) = (parcel.lane.to_be_bytes(), parcel.urgency != Urgency::First);
-        Ok(link.send_run(Run { head, bytes: parcel.bytes.clone(), range, gives_way }).await?)
+    async fn transmit(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        if !self.loaded.is_empty() {
+            link.send_runs(std::mem::take(&mut self.loaded)).await?;
+        }
+        Ok(())
     }
 
     /// Ends the flight and files the next frame that arrives. The caller lacks `missing` bytes.

@@ -16,10 +16,13 @@ pub trait Link {
     /// Waits for the next frame.
     async fn recv(&mut self) -> Result<Vec<u8>, LinkError>;
 
-    /// Sends a run's frames. A link that queues them needn't copy any before it leaves.
-    async fn send_run(&mut self, mut run: Run) -> Result<(), LinkError> {
-        while let Some(frame) = run.next_frame() {
-            self.send(frame.concat()).await?;
+    /// Sends the frames of some runs. A link that queues them needn't copy any before it leaves, and may fill its
+    /// packets with them all.
+    async fn send_runs(&mut self, runs: Vec<Run>) -> Result<(), LinkError> {
+        for mut run in runs {
+            while let Some(frame) = run.next_frame() {
+                self.send(frame.concat()).await?;
+            }
         }
         Ok(())
     }

@@ -469,11 +469,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link for Connection<S> {
         Ok(())
     }
 
-    async fn send_run(&mut self, run: Run) -> Result<(), LinkError> {
+    async fn send_runs(&mut self, runs: Vec<Run>) -> Result<(), LinkError> {
         let mut state = lock(&self.state);
-        if state.writable && !run.range.is_empty() {
+        if state.writable {
             state.sent_since_receive = true;
-            state.outbox.push_run(run);
+            runs.into_iter().for_each(|run| state.outbox.push_run(run));
             state.drain();
         }
         Ok(())

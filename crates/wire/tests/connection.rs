@@ -54,7 +54,7 @@ async fn a_frame_overtakes_runs_that_give_way_and_they_arrive_whole_and_in_order
     let cuts = [0, 1, 1, MAX_FRAME - 5, 2 * MAX_FRAME - 10, 9_000_000, bytes.len()];
     for cut in cuts.windows(2) {
         let run = Run { head: [7, 9], bytes: bytes.clone(), range: cut[0]..cut[1], gives_way: true };
-        notary.send_run(run).await.unwrap();
+        notary.send_runs(vec![run]).await.unwrap();
     }
     notary.send(vec![1]).await.unwrap();
     let Traffic { sent, queued, .. } = notary.traffic();
@@ -142,7 +142,7 @@ async fn an_abort_overtakes_queued_bulk() {
     let bytes = Arc::new(vec![0; MAX_FRAME]);
     for gives_way in [true, false].repeat(400) {
         notary
-            .send_run(Run { head: [0; 2], bytes: bytes.clone(), range: 0..MAX_FRAME, gives_way })
+            .send_runs(vec![Run { head: [0; 2], bytes: bytes.clone(), range: 0..MAX_FRAME, gives_way }])
             .await
             .unwrap();
     }

@@ -42,8 +42,8 @@ impl blindnotary_wire::Link for Line {
         self.0.send(frame).await
     }
 
-    async fn send_run(&mut self, run: Run) -> Result<(), LinkError> {
-        self.0.send_run(run).await?;
+    async fn send_runs(&mut self, runs: Vec<Run>) -> Result<(), LinkError> {
+        self.0.send_runs(runs).await?;
         self.pause().await;
         Ok(())
     }

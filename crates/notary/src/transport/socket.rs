@@ -24,7 +24,7 @@ const MAX_WAIT: u64 = 128 * 1024;
 const MIN_AWAITED: usize = 1024;
 /// The most bytes read at once. The TLS library asks for as few as 4,096.
 const READ: usize = 64 * 1024;
-/// A write of this many bytes is part of a run of bulk, so more will follow it or a flush will.
+/// A write of this many bytes shows a session, which ends each flight with a flush.
 const BULK: usize = 48 * 1024;
 
 /// The outermost framing of the bytes that arrive.
@@ -102,7 +102,8 @@ pub(crate) struct Socket {
     due: Due,
     /// How many bytes the kernel collects before a wake-up.
     low_water: u64,
-    /// Whether it keeps a packet that isn't full for the next write.
+    /// From its first bulk on, it keeps a packet that isn't full until the next write or flush.
+    has_sent_bulk: bool,
     is_corked: bool,
 }
 
@@ -116,6 +117,7 @@ impl Socket {
             position: None,
             due: Due::default(),
             low_water: 1,
+            has_sent_bulk: false,
             is_corked: false,
         })
     }
@@ -180,7 +182,8 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if bufs.iter().map(|buf| buf.len()).sum::<usize>() >= BULK {
+        self.has_sent_bulk |= bufs.iter().map(|buf| buf.len()).sum::<usize>() >= BULK;
+        if self.has_sent_bulk {
             self.cork(true);
         }
         Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
