@@ -1,6 +1,6 @@
 # Wrong answers that templates and readers leave open
 
-We went through the known wrong answers about pages once more. [Three now fail closed](bugs/only-a-draft-guarded-a-claim.md). This is why the others don't. The arguments are from reading the code, and no fix of these was built.
+We went through the known wrong answers about pages once more. [Two now fail closed, and a draft asks about a third](bugs/only-a-draft-guarded-a-claim.md). This is why the others don't. The arguments are from reading the code, and no fix of these was built.
 
 ## No verifier can tell
 

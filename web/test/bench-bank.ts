@@ -64,7 +64,6 @@ function table(number: number): string {
 const TABLE = {
   from: "2025-03-01",
   to: "2025-03-31",
-  no_saved_filters: true,
   dates: { like: "2026-12-31" },
   amounts: { like: "1234.56" },
   json: {

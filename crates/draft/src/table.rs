@@ -130,9 +130,8 @@ fn ask_about_filters(interview: &mut Interview, table: &mut Value) -> Result<()>
     let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
     match interview.answer(name.clone(), text.to_owned(), choices.into()) {
         Some("maybe") => table["partial"] = true.into(),
-        Some("never") => table["no_saved_filters"] = true.into(),
+        Some("never") | None => {}
         Some(_) => return Err(Error(format!("{name} must be maybe or never"))),
-        None => {}
     }
     Ok(())
 }

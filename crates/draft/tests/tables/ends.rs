@@ -194,3 +194,19 @@ fn an_export_that_the_bank_may_cap_is_whole_only_below_the_longest_sample() {
         assert!(report(&drafted("capped=never").unwrap(), &page(10)).unwrap().whole);
     }
 }
+
+#[test]
+fn a_count_alone_makes_a_table_whole_only_if_the_bank_keeps_no_filter() {
+    let page = |rows: usize| {
+        format!(
+            "Date,Text,Amount\n2026-11-02,Rent,-700.00\n{}Rows,{rows}\n",
+            "2026-11-03,Pay,900.00\n".repeat(rows - 1)
+        )
+    };
+    let only_credits = "Date,Text,Amount\n2026-11-03,Pay,900.00\nRows,1\n";
+    for (answer, is_whole) in [("maybe", false), ("never", true)] {
+        let template =
+            draft(&[page(2), page(5)], &format!("no_payments=none; count=below.1.2; filtered={answer}"));
+        assert_eq!(report(&template.unwrap(), only_credits).unwrap().whole, is_whole);
+    }
+}

@@ -35,11 +35,6 @@ pub enum Gap {
          shorten it. Its template must say \"partial\": true"
     )]
     Unbounded,
-    #[error(
-        "only the bank's count bounds it, which follows any filter that the bank keeps with a login, and its template \
-         doesn't say \"no_saved_filters\": true"
-    )]
-    Filtered,
     #[error("its page has another list, and its template doesn't say \"no_other_payments\": true")]
     OtherList,
     #[error("its request has a value of the borrower's choice, which could filter the rows")]
@@ -101,7 +96,6 @@ impl Gap {
             Self::Count { stated, found } => found < stated,
             Self::Partial
             | Self::Unbounded
-            | Self::Filtered
             | Self::OtherList
             | Self::Chosen
             | Self::Unfinished

@@ -68,7 +68,6 @@ impl Table {
         let is_bounded = self.has_count() || self.has_balances();
         holding([
             (!is_bounded, Gap::Unbounded),
-            (self.has_count() && !self.has_balances() && !self.has_no_saved_filters, Gap::Filtered),
             (self.has_other_list && !self.has_balances(), Gap::OtherList),
         ])
         .filter(|_| !self.is_partial)

@@ -114,8 +114,6 @@ pub struct Table {
     fewer_than: Option<usize>,
     /// Whether its pages may have another list, of which its author hasn't said that it has no payments.
     has_other_list: bool,
-    /// The author's word that the bank keeps no filter with a login.
-    has_no_saved_filters: bool,
     has_cursor: bool,
     /// The author's word on what chooses the account: `login`, or a hole in its braces.
     account: Option<String>,

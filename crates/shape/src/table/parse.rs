@@ -43,7 +43,6 @@ impl Table {
         let mut flag = |key| Ok::<_, ShapeError>(object.optional(key, Source::flag)? == Some(true));
         let (is_partial, is_owed) = (flag("partial")?, flag("owed")?);
         let (no_other_payments, counts_lines) = (flag("no_other_payments")?, flag("count_has_no_payments")?);
-        let has_no_saved_filters = flag("no_saved_filters")?;
         let has_end = page.has(Role::Count) || page.has(Role::Opening) || has_cursor;
         source.require(
             has_end || is_partial || fewer_than.is_some() && paging.most_pages == 1,
@@ -52,7 +51,6 @@ impl Table {
         )?;
         let table = Self {
             has_other_list: !no_other_payments && has_other_list(&page.node, &rows),
-            has_no_saved_filters,
             page,
             row,
             rows,
