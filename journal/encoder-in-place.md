@@ -29,13 +29,13 @@ This is the notary in `session-cost` on 256 bits, for the mix of 2, 2, 4 and 8 K
 | | Before, ms | After, ms | Floor, ms | What binds |
 |---|--:|--:|--:|---|
 | Trees, for the check | 8.7 | 6.2 | 2.7 | Instructions: 19 a register, of which AES is 10 |
-| Trees again, running sums, and filling the pieces | 16.0 | 11.3 | 5.2 | The same, and 7 instructions a leaf |
-| Reed-Muller codes | 6.9 | 4.0 | 2.1 | 5 instructions a leaf, and 4 MiB from beyond the cache |
+| Trees again, running sums, and filling the pieces | 16.0 | 11.3 | 5.1 | The same, and 7 instructions a leaf |
+| Reed-Muller codes | 6.9 | 4.0 | 1.1 | 5 instructions a leaf, and 4 MiB from beyond the cache |
 | Copies and wipes | 5.2 | 4.2 | | Memory. Most of the copies now go to callers that want a whole array |
 | The bits | 0.6 | 0.6 | | |
-| **All** | **37** | **26** | **10** | |
+| **All** | **37** | **26** | **9** | |
 
-The floors count 0.68 ns an AES block, and two accesses to memory a cycle. With its other thread busy, the core gave these loops little more than two instructions a cycle. **So each instruction costs about the same, whatever unit runs it, and overlapping AES with the scattered accesses gains almost nothing.**
+The floors count 0.68 ns an AES block, and three accesses to memory a cycle. With its other thread busy, the core gave these loops little more than two instructions a cycle. **So each instruction costs about the same, whatever unit runs it, and overlapping AES with the scattered accesses gains almost nothing.**
 
 ## The changes
 
@@ -66,10 +66,10 @@ Two of these change the protocol, and neither changes a bound. The code and its 
 |---|---|
 | The next tree's AES between this one's sums, a row at a time or a round at a time, in the model | 1.05 to 1.13 ns a leaf in place of 1.34 at best. The medians, which have the other thread busy, were 1.48 to 1.69 in place of 1.70. On 256 bits it was slower |
 | Two gathers in place of a gather and a scatter, in the model | 2.22 ns against 2.21 |
-| Stores that bypass the cache, in the model | The first pass gained 0.7 to 0.95 ns a leaf, and the second lost 0.3 to 2.1 |
+| Stores that bypass the cache, in the model | The first pass gained 0.5 to 1.2 ns a leaf, and the second lost 0.3 to 2.1 |
 | Wiping a piece among the next one's reads, in the model | Slower or the same |
 | Hints in finer steps, or further ahead, chosen at random for each batch of real sessions | 2.61 to 2.73 ns a leaf, against 2.58 to 2.64. With none it was 3.43 |
-| Reading each piece once in order before its codes | 1.13 ns a leaf in place of 0.97. A browser has no hints, and there it took a quarter off that pass, so it does this |
+| Reading each piece once in order before its codes | 1.13 ns a leaf in place of 0.97. A browser has no hints, and there it took two fifths off that pass, so it does this |
 | Padding each tree's share of a piece to whole lines (5e731a98) | No quicker than unaligned stores |
 | Summing the checked nodes 32 rows at a time (694612b2) | 2.38 ns an OT against 2.27 |
 | Two groups of registers half a cipher apart, in a model on 256 bits | 0.98 ns a block against 0.94 |
@@ -80,7 +80,7 @@ Two of these change the protocol, and neither changes a bound. The code and its 
 
 ## What stands in the way
 
-AES is now more than half of the instructions, and every leaf costs two blocks. These are counts, and none was built:
+Growing the trees is now nearly half of the time, since every leaf costs two AES blocks. These are counts, and none was built:
 
 | Change | Gain, of a live notary | Why not |
 |---|--:|---|
