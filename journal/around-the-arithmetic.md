@@ -37,6 +37,8 @@ That is a quarter, in single profiles, and the timings below support a fifth at 
 | So do those from 4 KiB, and they stay in glibc's huge pages unless threads are crowded | 0.979 and 0.972 with the row above, and 9% less memory |
 | All but the whole flights, with the pauses below | 0.928, 0.993 and 0.986 |
 
+A lone borrower waits as long as before: 1.505 and 1.503 s against 1.488 and 1.503 on the reference link, and 1.78 and 1.84 against 1.80 and 1.81 over the kernel's TCP. Each is the median of 14 proofs, with the builds side by side.
+
 ### Packets
 
 At full size a packet cost a notary's core about 80 µs, outside its process. We counted a proof of 4 KB on loopback with packets of 60,000 bytes, where 215 full ones would do. Each frame of 64 KiB left as one full packet and a short one.

@@ -322,6 +322,28 @@ mod tests {
         }
     }
 
+    /// A cork that stayed would hold each flight's end back for 200 ms.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_socket_that_has_sent_bulk_is_corked_from_each_write_to_the_next_flush() {
+        use tokio::io::AsyncWriteExt;
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut reader = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+        let read = tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
+        let is_corked =
+            |socket: &Socket| nix::sys::socket::getsockopt(&socket.stream, options::Cork).unwrap();
+        for (len, expected) in [(100, false), (BULK, true), (100, true)] {
+            socket.write_all(&vec![0; len]).await.unwrap();
+            assert_eq!(is_corked(&socket), expected);
+            socket.flush().await.unwrap();
+            assert!(!is_corked(&socket));
+        }
+        drop(socket);
+        assert_eq!(read.await.unwrap().unwrap(), BULK as u64 + 200);
+    }
+
     #[test]
     fn a_wait_for_a_whole_frame_never_outlasts_its_records() {
         for lens in [&[16_384, 16_384, 5][..], &[1, 1, 300], &[9]] {
