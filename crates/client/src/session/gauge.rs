@@ -11,8 +11,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(9);
 /// The wait that a borrower aims for where it can choose when to dial. That leaves room for a link that slows down, and
 /// enough bulk to fill the handshake's round trips.
 const CHOSEN_WAIT: Duration = Duration::from_secs(6);
-/// The part of a server's proven patience that a forecast may take. The rest is for a link that slows down.
-const USED_PATIENCE: f64 = 0.75;
+/// The same two, as parts of the time that a server has been seen to wait.
+const LONGEST_PART: f64 = 0.75;
+const CHOSEN_PART: f64 = 0.6;
 /// The round trips of a cold proof that come before the key exchange, or after the request.
 const ROUND_TRIPS_OUTSIDE: u32 = 7;
 /// Those from a dial to the request in which nothing is downloaded.
@@ -55,22 +56,22 @@ impl Gauge {
         }
     }
 
-    /// Whether a borrower that is downloading ahead has enough.
-    pub fn may_dial(&self, plan: Plan, round_trip: Duration) -> bool {
+    /// Whether a borrower that is downloading ahead has enough, for a server that has shown this `patience`.
+    pub fn may_dial(&self, plan: Plan, round_trip: Duration, patience: Duration) -> bool {
         let (forecast, is_for_bytes) = self.forecast(plan, round_trip);
-        forecast <= CHOSEN_WAIT || !is_for_bytes
+        forecast <= CHOSEN_WAIT.max(patience.mul_f64(CHOSEN_PART)) || !is_for_bytes
     }
 
-    /// Whether a server that has been seen to wait for as long as `patience` could be dialled now.
+    /// Whether a server that has been seen to wait for as long as `patience` would see the request, if it were dialled now.
     pub fn fits(&self, plan: Plan, round_trip: Duration, patience: Duration) -> bool {
-        self.forecast(plan, round_trip).0 < patience.mul_f64(USED_PATIENCE)
+        self.forecast(plan, round_trip).0 < patience.mul_f64(LONGEST_PART)
     }
 
     /// Whether it is time to complete the set-up, because the linear test alone would outlast the server's `patience`. That is
     /// judged once two thirds of the bulk have shown the rate. The fold's round trips and upload hide behind the `bulk_left`.
     pub fn must_fold(&self, plan: Plan, round_trip: Duration, bulk_left: u64, patience: Duration) -> bool {
         let ((forecast, is_for_bytes), ahead) = (self.forecast(plan, round_trip), self.time_for(bulk_left));
-        let longest = (patience + ahead).min(LONGEST_TRIAL).mul_f64(USED_PATIENCE).max(LONGEST_WAIT);
+        let longest = (patience + ahead).min(LONGEST_TRIAL).mul_f64(LONGEST_PART).max(LONGEST_WAIT);
         bulk_left <= self.received() / 2 && is_for_bytes && forecast > ahead + longest
     }
 
@@ -148,12 +149,13 @@ mod tests {
     #[test]
     fn a_borrower_that_downloads_ahead_dials_once_the_rest_fits_or_round_trips_bind() {
         let plan = Plan::cold(Mode::default(), 8192).unwrap();
-        let may_dial = |seconds_left: u64, round_trip_ms| {
+        let may_dial = |seconds_left: u64, round_trip_ms, patience| {
             let received = plan.cost().traffic as u64 - seconds_left * 500_000;
             let gauge = Gauge(vec![(Duration::ZERO, 0), (Duration::from_micros(2 * received), received)]);
-            gauge.may_dial(plan, Duration::from_millis(round_trip_ms))
+            gauge.may_dial(plan, Duration::from_millis(round_trip_ms), Duration::from_secs(patience))
         };
-        assert_eq!([may_dial(5, 100), may_dial(6, 100), may_dial(6, 900)], [true, false, true]);
+        assert_eq!([may_dial(5, 100, 0), may_dial(6, 100, 0), may_dial(6, 900, 0)], [true, false, true]);
+        assert!(may_dial(11, 100, 20) && !may_dial(12, 100, 20));
     }
 
     #[test]

@@ -184,7 +184,7 @@ impl<P: Platform> Admitted<P> {
             let (plan, shown) = (prepared.plan(), patience());
             is_patient = gauge.fits(plan, notary.round_trip, shown);
             must_fold = gauge.must_fold(plan, notary.round_trip, prepared.bulk_left() as u64, shown);
-            is_patient || must_fold || gauge.may_dial(plan, notary.round_trip)
+            must_fold || gauge.may_dial(plan, notary.round_trip, shown)
         };
         self.read_until(context, (&mut prepared, &mut gauge), is_enough).await?;
         drop(patience);
