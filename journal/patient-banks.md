@@ -1,6 +1,6 @@
 # Asking a bank how long it waits
 
-**The p99 of the `phones` mix fell from 37–40 s to 31–32. The target of 29 is missed,** and what is left is bytes and TCP. This changes the gauge of [far-paths.md](far-paths.md#the-gauge).
+**The p99 of the `phones` mix fell from 37–40 s to 32. The target of 29 is missed,** and what is left is bytes and TCP. This changes the gauge of [far-paths.md](far-paths.md#the-gauge).
 
 Links are Mbit/s up and down, then the round trip in ms. The *weak link* is the mix's worst: 1.5/6/120 on the kernel's TCP, with 1% loss, 40 ms of jitter and a pause of 0.9 s in every 5. All figures are from `quick` builds on four cores of a busy machine.
 
@@ -32,13 +32,21 @@ The linear test can't leave before the key exchange, and takes 9.1 s. The client
 
 The trial shows how long a server waits in the *middle* of a handshake. Some allow only 10 s after one, so such a session sends its Finished with the request, as [a ready one](ready-sessions.md) does. No key exchange uses the first connection, so there is still only one question for each set-up.
 
-**Our first rule lost a session.** It kept the evidence of a server that had hung up, and used three quarters of it. That is then the server's exact limit, and the weak link can take 1.35 times its forecast. With `--bank-patience 15s`, one borrower of thirty needed a second session, and 64 s. A hang-up now brings back the cautious rule. A limit that lies just beyond what was shown can still be passed, if the rest takes a third longer than its forecast. The cautious rule leaves only a ninth.
+**Our first rules lost sessions.** The weak link can take 1.4 times its forecast. These runs had thirty borrowers each, and set the bank's limit with `--bank-patience`:
 
-**The second rule looked in the wrong place.** A task beside the download watched the connection, and the download counted the time since the hello. A test whose download never yielded showed 20 s of patience at a server that had left at 10. Only a look that finds the connection open counts now.
+| The rule | The bank's limit, s | Second sessions |
+|---|--:|--:|
+| Dial at 75% of what was shown, even by a server that has hung up | 15 | 1 |
+| A hang-up brings back the cautious rule | 15; 17 | 0; 2 |
+| **Dial at 60% while bulk is left, and take 75% only in place of a fold** | 17; 19 | 0; 0 |
+
+The last costs about 0.9 s of the p99. A link that slows down further can still outlast a limit just beyond what was shown: with the second rule, and so many borrowers on our four cores that proofs took half as long again, 25 of 60 needed a second session at 17 s, and one at 30. The cautious rule has the same fault, with less room.
+
+**Our first trial counted time that it hadn't watched.** A task beside the download watched the connection, and the download counted the time since the hello. A test whose download never yielded showed 20 s of patience at a server that had left at 10. Only a look that finds the connection open counts now.
 
 ## An earlier fold
 
-A link under about 3.5 Mbit/s still folds at 8 KB, and so does the weak one at a server that allows 15 s or less. The fold's messages overtake the bulk, so its upload and round trips can hide. Seconds, by the MB of bulk that are left when it begins:
+A link under about 3.5 Mbit/s still folds at 8 KB, and so does the weak one at a server that allows 17 s or less. The fold's messages overtake the bulk, so its upload and round trips can hide. Seconds, by the MB of bulk that are left when it begins:
 
 | | 0, as before | 1 | 2 | 3.5 |
 |---|--:|--:|--:|--:|
@@ -51,7 +59,7 @@ A third is 3.1 MB at 8 KB. Any sooner, one pause could make a link seem to need 
 
 ## Results
 
-| Without the earlier fold, s | Before | After |
+| Dialling at 75%, without the earlier fold, s | Before | After |
 |---|--:|--:|
 | 8 KB on 1/4/100, TCP | 39.5, 40.0 | 34.0, 35.0 |
 | A POST of 7,000 bytes on 1/4.5/70, TCP, at a bank that stays open | 32.8 | 28.7 |
@@ -63,7 +71,8 @@ We tuned on none of those.
 | `phones`, with 100 borrowers | p95 | p99 | The slowest |
 |---|--:|--:|--:|
 | Before, one run | 24.7 | 39.8 | 47.6 |
-| After, three runs | 24.2, 24.5, 24.7 | 30.8, 31.4, 32.1 | 32.2, 31.6, 32.7 |
+| Dialling at 75%, three runs | 24.2, 24.5, 24.7 | 30.8, 31.4, 32.1 | 32.2, 31.6, 32.7 |
+| **At 60%,** three runs | 23.5, 24.6, 24.4 | 32.2, 32.1, 32.5 | 33.7, 32.6, 34.0 |
 
 Three runs of the old build on a quiet machine had a p99 of 37.1 to 39.2 s. The new one also has that day's cheaper test of the powers, which spares 0.1 MB, or 0.2 s.
 
@@ -76,10 +85,10 @@ We sampled the bytes that crossed the weak link without its pauses, for four bor
 | Three round trips, and slow start | 1.1 | |
 | BBR's overshoot, its losses, and its draining of the queue | 0.8 | **We blamed the borrower's upload,** which fills the uplink's buffer just then. With 20 Mbit/s up, nine runs took 24.5 to 26.4 s all the same |
 | BBR's two measurements of the round trip | 0.8 | A program can't turn them off, and the kernel's other choices collapse at 1% loss |
-| The first circuits, once the bulk has ended | 0.4 | An earlier dial would fill it, at the cost of the margin |
+| The first circuits, once the bulk has ended | 0.4 | With the dial at 80%. Today's margin adds to it |
 | The last five round trips | 1.1 | |
 
-So the bytes and the round trips that no download can hide take 27 s, and not the 24 that we had counted without headers. TCP adds 3 s. It also has bad days: one borrower of 48 received 4.6 MB twice, and we didn't find out why. Another ran at half its rate for 7 s. **A p99 of 29 s needs 1.3 MB fewer, or another transport.**
+So the bytes and the round trips that no download can hide take 27 s, and not the 24 that we had counted without headers. TCP adds 3 s. It also has bad days: one borrower of 48 received 4.6 MB twice, and we didn't find out why. Another ran at half its rate for 7 s. **A p99 of 29 s needs about 2 MB fewer, or another transport.**
 
 ## The spare on a slow link
 
