@@ -31,11 +31,17 @@ We first thought that every borrower paid for that. But a notary in another regi
 | 0, 1, 1, 2, 2 | Before | 330 | 329 | 468 |
 | | After | 329 | 327 | 468 |
 
-Region 2 beats the limit, since region 1's signatures now come straight to it. The last layout gains nothing: the leader needs two far syncs, and hears of both at once. With real processes, the wait for the release at a notary in the leader's region, 190 ms from its borrower, fell from 360–420 ms to 285–345.
+Region 2 beats the limit, since region 1's signatures now come straight to it. The last layout gains nothing: the leader needs two far syncs, and hears of both at once. With real processes, the wait for the release at a notary in the leader's region, 190 ms from its borrower, fell from 360–420 ms to 280–345.
 
 ## What nearly went wrong
 
 Three far followers are a quorum without the leader. They would have signed before it had judged the checkpoint that a notary remembers, and a near follower would have given that receipt. So the leader checks all that it does before asking for signatures, and a follower signs only the tree of the batch that was named.
+
+## Tests
+
+A stolen key names batches that a follower lacks, an earlier leader's, and another seat's, in `thieves.rs`. The log's simulation passed its 410 seeds and its staged cases. With a leader that spoke after its own sync alone, seed 175 showed two trees, so random faults do reach this rule.
+
+We also replaced four of five real replicas by release 0.6.0, one at a time, in three regions. All 83 proofs verified, and the wait for the release went from about 135 ms back to 220.
 
 ## What is left
 
