@@ -48,6 +48,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Short towers, and a link that never idles](short-towers.md) | Current |
 | [The search for far fewer bytes](fewer-bytes.md) | Rejected |
 | [Labels as MACs, and a release that opens only keys](labels-as-macs.md) | Current, and [model-reviewed](reviews/shorter-sessions.md) |
+| [Silent OT's encoder in place](encoder-in-place.md) | Current |
 
 ## TLS
 
@@ -58,7 +59,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [AES-256, X25519, and choosing a mode](suites.md) | Current |
 | [Knowing when a response has ended](end-of-response.md) | Current |
 | [Fourteen garbled compressions for TLS 1.3](fourteen-compressions.md) | Current |
-| [Dialling the bank at admission](dialling-at-admission.md) | Current |
+| [Dialling the bank at admission](dialling-at-admission.md) | Replaced in part, by [far-banks.md](far-banks.md) |
 | [Where a POST rests](where-a-post-rests.md) | Current |
 | [The marker's answer in other records than at the rehearsal](marker-in-any-records.md) | Current, but for HAProxy's wait, which [two records](two-records.md) end |
 | [A request in two records](two-records.md) | Current, and [model-reviewed](reviews/two-records-and-short-towers.md). [A later review](reviews/paging-holes-and-formats.md) widened what it assumes of a server |
@@ -141,6 +142,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Checking finished drafts](checking-finished-drafts.md) | Current |
 | [Which signs end a list](signs-of-an-end.md) | Current |
 | [What no amendment covers](what-no-amendment-covers.md) | Current |
+| [Wrong answers that templates and readers leave open](wrong-answers-left-open.md) | Current |
 
 ## Borrowers and browsers
 
@@ -178,6 +180,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Running 300 banks](many-banks.md) | Current |
 | [npm's proofs are made in workers](npm-workers.md) | Current |
 | [One gate before the steps that can't be undone](one-gate.md) | Current |
+| [Asking a bank how long it waits](patient-banks.md) | Current |
+| [What slow start costs a far borrower](slow-start.md) | Current |
 
 ## Notaries
 
@@ -192,7 +196,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Telling a slow borrower from one that holds a place](notary-deadlines.md) | Current |
 | [Where a notary's sessions run](notary-threads.md) | Current |
 | [The notary's processor time](notary-cpu.md) | Current |
-| [The allocator, and the memory that a notary holds](allocator.md) | Current |
+| [The allocator, and the memory that a notary holds](allocator.md) | Replaced in part, by [around-the-arithmetic.md](around-the-arithmetic.md) |
 | [One root, seats, and certificates of our own](trust.md) | Current |
 | [What a revocation voids](revocation.md) | Current |
 | [What limited the fleet](scale.md) | Current |
@@ -204,7 +208,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The Helm chart](helm-chart.md) | Current |
 | [The queue in three regions, on separate machines](regions-on-machines.md) | Current |
 | [The floors under the queue's missed targets](queue-floors.md) | Current |
-| [A flood by many tenants](many-tenants.md) | Current |
+| [A flood by many tenants](many-tenants.md) | Replaced in part, by [sharing-a-backlog.md](sharing-a-backlog.md) |
 | [A default for the link's rate, in place of discovering it](link-default.md) | Replaced, by [link-discovery-restored.md](link-discovery-restored.md) |
 | [A flood on a link that is slower than its setting](slow-link-guard.md) | Tried, and taken out |
 | [Discovering a link's rate again](link-discovery-restored.md) | Current. [A model's review](reviews/last-changes-0.6.0.md) compared its tests with 0.5.0's |
@@ -215,6 +219,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Tenants' shares of the whole fleet](fleet-wide-shares.md) | Current, and [model-reviewed](reviews/shares-archive-and-monitor.md) |
 | [The date rides on the append](date-on-the-append.md) | Current |
 | [A ceiling on downloads, from their total](link-ceiling.md) | Current |
+| [The sessions that a lost region takes with it](a-lost-regions-sessions.md) | Current |
+| [Two builds at full size, on the same machines](fleet-side-by-side.md) | Current |
 
 ## The log
 
@@ -254,6 +260,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A restart with ten billion entries' files](log-restart.md) | Current |
 | [What idle notaries cost the leader](idle-notaries.md) | Open |
 | [Reading an archive object by object](archive-object-by-object.md) | Current |
+| [A receipt in one round trip to a quorum](completing-a-quorum.md) | Current |
+| [Which losses an archive can prevent](losses-beside-an-archive.md) | Current |
 
 ## Testing
 

@@ -61,7 +61,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A fleet [under load](../../docs/performance.md#load) misses [its targets](../targets-0.5.0.md#a-fleet) for waits, goodput and capacity | Add notaries | [More](waits-near-capacity.md) |
 | When the leader's region is lost, the log can pause for just over 2 s, and a borrower elsewhere can wait just over 5 s | Leave spare notaries in each region | [More](lost-region-over-five-seconds.md) |
 | On real machines, a flood of three times the capacity failed small tenants' borrowers too, and at 80% load 4 to 5% went to another region. From cold, a notary that dies just before its challenge costs the login a session | Add notaries | [More](left-open-in-admission-and-failover.md) |
-| Tenants take turns, so the largest bears an overload, and waits up to 40% longer than in one line | Add notaries | [More](burst-delays-later-borrowers.md) |
+| Tenants take turns, so the largest bears all but the first 4 s of an overload | Add notaries | [More](../sharing-a-backlog.md) |
 | In an upgrade that changes the protocol, old and new notaries can't take each other's overflow | Leave spare room in both pools | [More](old-pool-cannot-overflow.md) |
 | A stranger with no ticket can make a notary or a relay log 100 refusals a second, about 1 GB a day, and `trace` then misses honest borrowers' refusals. A relay's lines for admitted connections have no limit. No test | Limit the size of the nodes' logs | [More](../reviews/last-changes-0.6.0.md#found) |
 
@@ -112,7 +112,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A notary's own page of the fleet doesn't know who is enrolled. Without relays it is neither green nor red, and after a revocation an idle notary's can be red until its first ticket | Ask `status` | [More](notarys-page-knew-no-members.md) |
 | A bot filter that spares the home page is blamed on the login | Try the request with curl | [More](filter-blamed-on-the-login.md) |
 | After a restore of the log, `revoke --publish` can advise revoking an honest pod that has a revoked one's name, if an earlier release revoked that, or if a restored `fleet/` is on another machine | Give `--root-key`, or take the name out of `unfinished.json` | [More](carried-thefts-were-misjudged.md) |
-| If log time was ahead when the restored backup was taken, `log recover` says that honest proofs are dated as a forger's would be | Give `--since` | [More](lost-interval-lay-in-the-future.md) |
+| If the restored backup's last sessions were dated ahead, `log recover` says that honest proofs are dated as a forger's would be | Give `--since` | [More](lost-interval-lay-in-the-future.md) |
 | A report says only `turned_away` if a needed cookie was left out. No test | Run `template try` | |
 | A row whose amount or date spells a declared PIN can't be taken, so its borrower may be told that they fall short | Add `--show-credential` | |
 | Given a template whose inputs aren't filled, `verify` and the packages say that the proof was made from another template. Only the lender's page and the service name the cause | Run `template fill` | |
@@ -132,7 +132,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | The npm package and the wheel name their licence but lack its text, and the Kotlin jar states no version. No test | Copy the licence from the repository | [More](../reviews/upgrade-0.6.0.md) |
 | `template check` doesn't say that lenders will refuse an older template's hidden date with only a `from`. No test | Follow [the changelog's first step](../../CHANGELOG.md#upgrade-in-this-order) | [More](../reviews/upgrade-0.6.0.md) |
 | `trace` may find no line for an attempt whose bank refused the connection. No test | Read the borrower's own error | [More](../reviews/upgrade-0.6.0.md) |
-| A JSONPath filter reads `@.days late` as one name, and should refuse it | Write `@['days late']` | |
+| `template try` can pass pages whose `Date` headers are over a minute apart, which `prove` refuses | Make one proof before you publish | [More](../wrong-answers-left-open.md#the-rest) |
 | The Helm chart needs IPv4, and gives relays no region | Edit its `_settings.tpl` | [More](../helm-chart.md) |
 | A TLS 1.3 server may put any offered extension in EncryptedExtensions, even one that belongs in its hello | None | |
 
@@ -232,6 +232,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`partial` waived every check of a table](partial-waived-every-check.md)
 - [The oldest row's sign went unconfirmed](the-oldest-rows-sign-went-unconfirmed.md)
 - [An amendment moved a field to a limit, or hid a row's kind](amendment-moved-a-label-or-hid-a-kind.md)
+- [A heading of JSON that had an amount wasn't doubted](a-heading-with-an-amount-was-not-doubted.md)
+- [Only a draft guarded a claim against skips and moved money](only-a-draft-guarded-a-claim.md)
+- [An amendment swapped titles that a text parted from their rows](titles-moved-behind-a-text.md)
 
 ## What else a page can be taken for
 
@@ -273,6 +276,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [An optional cookie was a second login](optional-cookie-was-a-second-login.md)
 - [A short request could be cut in its head](short-request-could-be-cut.md)
 - [Every page passed for the first request](every-page-passed-for-the-first-request.md)
+- [A blank joined two words of a JSONPath into one name](a-blank-joined-two-words-of-a-filter.md)
+- [A range of a UTF-16 page was shown as UTF-8](a-range-of-utf16-was-shown-as-utf8.md)
 
 ## Stored proofs, and limits on effort
 
@@ -446,6 +451,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A draft's doubts missed what the samples showed](a-drafts-doubts-missed-what-samples-showed.md)
 - [A skip could hide a debt, moved money counted twice, and shared texts were published](a-limit-skipped-what-could-be-a-debt.md)
 - [A draft counted every group of rows, though nothing inside them told them apart](groups-that-nothing-inside-tells-apart.md)
+- [Three gaps in the fixes of drafts, amendments and approvals](three-gaps-in-the-second-fixes.md)
 
 ## Where a login is sent, and how often
 
@@ -480,6 +486,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A renewed token was cut at an escape, or left encoded](renewed-token-was-cut.md)
 - [A payment spelled as a date passed for a read](payment-spelled-as-a-date.md)
 - [A yes to a read sent a payment](yes-to-a-read-sent-a-payment.md)
+- [`--allow reads` sent a figure that had letters](a-figure-with-letters-passed-for-a-word.md)
 
 ## Counting a login's lost sessions
 
@@ -604,6 +611,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A relay cut a slow download](relay-cut-a-slow-download.md)
 - [On a weak link, a template's pages missed their minute](weak-link-missed-the-minute.md)
 - [POSTs were still sent after a page had been refused](posts-sent-after-a-refused-page.md)
+- [The gate took a weak link for a fast one](gate-misses-a-weak-link.md)
 
 ## The packages and the extension
 
@@ -713,17 +721,18 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`log recover` exited with 0 past a `forked/` that it couldn't list](recovery-passed-over-an-unlisted-folder.md)
 - [`log recover` took an attestation that the log had refused](recovery-took-a-second-attestation.md)
 - [From `lost/` alone, `log recover` moved no retirement's date](list-moved-no-date.md)
-- [After a restore from a backup whose log time was ahead, `log recover` refused honest proofs (open)](lost-interval-lay-in-the-future.md)
+- [After a restore from a backup whose log time was ahead, `log recover` refused honest proofs](lost-interval-lay-in-the-future.md)
 - [`log recover` took a deposed leader's digest, though another folder had the confirmed one](recovery-preferred-a-deposed-leaders-digest.md)
 - [A restore into more seats forked the log](restore-into-more-seats-forked-the-log.md)
 - [Hosts that were described resumed the old log before they adopted](described-hosts-resumed-before-adopting.md)
 - [`restore` called described hosts "not described" after a change of seats](restore-refused-hosts-that-erased-their-keys.md)
+- [A repeated `enroll` left a certificate that made `restore` refuse](repeated-enroll-blocked-a-restore.md)
 
 ## Old, copied and cloned disks
 
 - [A notary's bookmark was ignored once a damaged seat answered](bookmark-ignored-beside-a-damaged-seat.md)
 - [A clone of a replica's disk forked the log](clone-forked-the-log.md)
-- [A notary that is cloned in mid-session gives its keys away (no fix)](cloned-notary.md)
+- [A notary that is restored or cloned in mid-session gives its keys away (partly fixed)](cloned-notary.md)
 - [A learner panicked when every voter had gone back](committed-members-overwritten.md)
 - [A power cut soon after a restore or a move destroyed the copied folders](copied-folder-is-never-synced.md)
 - [A backup on a second host voted under its original's id](copy-voted-beside-its-original.md)
@@ -850,6 +859,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A backup ignored a seal, and a restore took the dead branch](backup-ignored-a-seal.md)
 - [One junk object made the archiver send its tail for ever](junk-made-the-archiver-resend.md)
 - [A recovery forgot the keys that were registered before the damage](recover-forgot-the-keys-before-the-damage.md)
+- [An archiver watched a log go on after every disk had gone back](archiver-let-a-rolled-back-log-go-on.md)
+- [Release 0.6.0 restored a newer archive short, and didn't say so](last-release-restored-an-archive-short.md)
 
 ## Keys, revocations and dates
 
@@ -904,6 +915,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A leased notary that had started hundreds of times could not be revoked](restarted-pod-could-not-be-revoked.md)
 - [`log seats` retired no key that it could not read, and could leave one that stopped a replica](seats-signed-from-unreadable-certificates.md)
 - [A slow registrar made its notaries rotate their keys every second](slow-registrar-flooded-the-log.md)
+- [With 10,000 revocations, nothing on a narrow link reached the log](revocations-locked-out-a-narrow-link.md)
+- [With about 3,000 revocations, no ask could be read](revocations-overfilled-every-ask.md)
 
 ## Running and watching nodes
 
@@ -980,3 +993,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The fault tester misjudged a lost region](tester-misjudged-a-lost-region.md)
 - [The test of a full listener failed by chance](idle-connection-dated-late.md)
 - [A Kotlin test stopped a flow before its session was seen](kotlin-test-raced-its-session.md)
+- [A fault test excused a lost POST whichever relay had carried it](strikes-excused-the-wrong-relay.md)
