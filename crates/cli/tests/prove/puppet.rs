@@ -62,6 +62,8 @@ pub struct World {
     /// How many connections to servers have been asked for, and how many of them have carried a hello.
     pub server_dials: usize,
     pub greetings: usize,
+    /// How many of them have brought any bytes.
+    pub answers: usize,
     /// The bytes read from notaries when a server was last dialled.
     pub read_by_last_dial: usize,
     /// What a server was last sent in one piece.
@@ -204,6 +206,7 @@ pub struct Stream {
     /// What a server was sent.
     written: Vec<u8>,
     dialled: Duration,
+    is_answered: bool,
 }
 
 impl Platform for Puppet {
@@ -225,6 +228,7 @@ impl Platform for Puppet {
             line: Some(line),
             written: Vec::new(),
             dialled: self.now(),
+            is_answered: false,
         })
     }
 
@@ -241,7 +245,14 @@ impl Platform for Puppet {
         self.change(|world| world.read_by_last_dial = world.bytes_read());
         let socket = self.native.dial_server(route).await?;
         self.world().open_servers += 1;
-        Ok(Stream { socket, puppet: self.clone(), line: None, written: Vec::new(), dialled: self.now() })
+        Ok(Stream {
+            socket,
+            puppet: self.clone(),
+            line: None,
+            written: Vec::new(),
+            dialled: self.now(),
+            is_answered: false,
+        })
     }
 
     /// Its link never seems clear, so only a spare or a long silence makes the client leave a relay.
@@ -328,7 +339,7 @@ impl AsyncRead for Stream {
         context: &mut Context<'_>,
         buffer: &mut [u8],
     ) -> Poll<io::Result<usize>> {
-        let Self { socket, puppet, line, dialled, .. } = &mut *self;
+        let Self { socket, puppet, line, dialled, is_answered, .. } = &mut *self;
         let mut world = puppet.world();
         if line.is_none()
             && world.relays_to_lose > 0
@@ -364,6 +375,9 @@ impl AsyncRead for Stream {
         };
         if let (Some(allowed), Ok(length)) = (world.allowance(*line), &read) {
             *allowed -= length;
+        }
+        if let (None, Ok(1..)) = (&line, &read) {
+            world.answers += usize::from(!std::mem::replace(is_answered, true));
         }
         if let (Some(line), Ok(length)) = (line, &read) {
             world.lines[*line].bytes_read += length;

@@ -38,11 +38,8 @@ async fn prove(stage: &Stage, byte_time: Duration, patience: Duration) -> Seen {
     let request = stage.request().header("X-Padding", "x".repeat(4000)).unwrap();
     let before = stage.bank.client_randoms().len();
     let mut show = puppet.show(stage.prove_with(&client, request));
-    // The survey's hello, and the session's.
-    show.until("the hello", |world| {
-        world.has("handshake") && stage.bank.client_randoms().len() >= before + 2
-    })
-    .await;
+    // To the survey's hello, and to the session's. Once the clock runs, a bank on a busy machine would seem to take seconds.
+    show.until("the bank's answers", |world| world.has("handshake") && world.answers >= 2).await;
     puppet.change(|world| {
         world.lines[0].held = false;
         world.byte_time = byte_time;
