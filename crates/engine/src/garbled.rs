@@ -24,7 +24,7 @@ use super::wires::{Held, bit, bits, elements, shift_keys, xor_bytes};
 use super::{Demand, Engine, Owned, Party, Secret, Wires};
 use crate::channel::{Incoming, Outgoing};
 use crate::circuit::Circuit;
-use crate::role::Role;
+use crate::role::{Role, notary_only};
 
 /// Name the hashes of the transfers: of the inputs' labels, and of the offset against the outputs.
 const TRANSFERS: [&str; 2] = ["input labels", "output blocks"];
@@ -96,6 +96,7 @@ impl Keyed {
 
     /// The tables, and the notary's run.
     fn garble(self, seed: &Seed) -> (Vec<u8>, Run) {
+        notary_only();
         let (inputs, offset, prg) = self.labels(seed);
         let mut garbler = Garbler::new(Tccr::new(self.keys[0]), *offset, prg, self.circuit.ands());
         let run = self.run(&inputs, Some(*offset), &mut |from, to| garbler.run(from, to));

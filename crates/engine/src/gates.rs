@@ -9,6 +9,7 @@ use crate::check::Tested;
 use crate::circuit::{Blocks, Circuit, LANES, Source};
 use crate::passes::{Pass, fold_keys};
 use crate::quicksilver::{Prover, Verifier};
+use crate::role::notary_only;
 use crate::transfer::Transfer;
 use crate::weights::{Packed, Sealer, WIDTH, add_packed, hashed};
 use crate::wires::{View, Wires, lowest_bits};
@@ -88,6 +89,7 @@ impl Tested for Gates {
     }
 
     fn weigh(&mut self, prover: &mut Prover, sealer: &mut Sealer) -> Vec<Packed> {
+        notary_only();
         let mut weights = Secret::new(Vec::with_capacity(self.circuit.results() / LANES));
         let mut fold = |[a, b, c]: [&mut [Blocks]; 3]| prover.weigh_bundle([a, b, c], &mut weights);
         wipe(

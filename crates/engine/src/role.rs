@@ -18,3 +18,11 @@ impl Role {
         }
     }
 }
+
+/// Starts a long step that only a notary takes. None runs in WebAssembly, so the step is left out of those modules.
+#[inline(always)]
+pub(super) fn notary_only() {
+    if cfg!(target_family = "wasm") {
+        unreachable!("no notary runs in WebAssembly");
+    }
+}

@@ -13,6 +13,7 @@ use super::wiring::{Byte, Round, Sbox, Use, Wiring};
 use crate::check::{Rest, Tested};
 use crate::packing::widen;
 use crate::quicksilver::{Prover, Verifier};
+use crate::role::notary_only;
 use crate::weights::{Packed, Sealer};
 use crate::wires::{View, viewed_len};
 use crate::{Secret, Wires};
@@ -84,6 +85,7 @@ impl Tested for Stage<'_> {
     }
 
     fn weigh(&mut self, prover: &mut Prover, sealer: &mut Sealer) -> Vec<Packed> {
+        notary_only();
         let (wiring, first) = (self.wiring, self.round.sboxes.start);
         self.totals.start(wiring, self.round);
         let macs = tags(self.wires, |wires| &wires.macs);

@@ -16,7 +16,7 @@ use super::masks::GROUP;
 use super::monomials::{Monomials, WITHOUT, all, monomials, spread};
 use crate::channel::Incoming;
 use crate::packing::{pack, unpack, widen};
-use crate::role::Role;
+use crate::role::{Role, notary_only};
 use crate::transfer::Transfer;
 use crate::{Demand, Engine, Party, Secret};
 
@@ -73,6 +73,7 @@ impl Table {
         own_bits: &[u8],
         borrowers: &[Gf128],
     ) -> (Self, Vec<u8>) {
+        notary_only();
         let count = own_bits.len();
         let mut random = [(); 2].map(|()| Secret::new(Vec::with_capacity(CHOICES * count)));
         let [mut on_bits, mut on_random] = transfers(party);

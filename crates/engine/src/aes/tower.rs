@@ -20,7 +20,7 @@ use self::subfield::{TABLES, Tables, apply};
 use super::monomials::{Monomials, WITHOUT, all, monomials, spread, squeeze};
 use crate::channel::Incoming;
 use crate::packing::{pack, total, unpack, widen};
-use crate::role::Role;
+use crate::role::{Role, notary_only};
 use crate::{Demand, Engine, Party, Secret};
 
 /// Bits of a string against r: 14 for the monomials of s of degree 1 to 3, and then 4 for the norm.
@@ -79,6 +79,7 @@ impl Tower {
         own_bits: &[u8],
         borrowers: &[Gf128],
     ) -> (Self, Vec<u8>) {
+        notary_only();
         let count = own_bits.len();
         let mut nibbles = Secret::new(vec![0; count]);
         Prg::from_os().fill_bytes(&mut nibbles);
