@@ -92,7 +92,9 @@ impl Lifting {
         Self { bases: Bases::new([forms[0], on_outputs], usual), constants }
     }
 
-    /// Both forms' tags of a public x, for side 0, or a public y.
+    /// Both forms' tags of a public x, for side 0, or a public y. It is never inlined, so that the timing check
+    /// can tell this load from others.
+    #[inline(never)]
     pub fn constant(&self, side: usize, byte: u8) -> [Gf128; 2] {
         self.constants[256 * side + usize::from(byte)]
     }
