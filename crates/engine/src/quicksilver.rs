@@ -2,7 +2,7 @@
 //!
 //! With keys K = M + value·Δ and a random χ for each constraint,
 //! Σ χ(Ka·Kb + Kc·Δ) = A0 + A1·Δ + E·Δ², where A0 = Σ χ·Ma·Mb, A1 = Σ χ(a·Mb + b·Ma + Mc), and
-//! E = Σ χ(a·b + c) is zero if every constraint holds. Constraints on bits go in [bundles](crate::bundles).
+//! E = Σ χ(a·b + c) is zero if every constraint holds. Constraints on bits go in [bundles].
 
 use blindnotary_crypto::{Gf128, Lanes, Prg, TripleSums, Vectorized, dot, lift, vectorized, wipe};
 use subtle::ConstantTimeEq;
