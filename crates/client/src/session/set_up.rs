@@ -178,7 +178,8 @@ impl<P: Platform> Admitted<P> {
             return Ok((Sequel::Dial, prepared));
         }
         let notary = &self.notary;
-        let mut prepared = notary.step(Phase::SETUP, prepared.hasten(&mut notary.link.clone())).await?;
+        let mut prepared =
+            self.gauged(context, &mut gauge, prepared.hasten(&mut notary.link.clone())).await?;
         let (mut is_patient, mut must_fold) = (false, false);
         let is_enough = |gauge: &Gauge, prepared: &mut borrower::Prepared| {
             let (plan, shown) = (prepared.plan(), patience());
