@@ -66,7 +66,7 @@ fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> 
     let template = stored_template(&claim.template)?;
     let another = |problem: &str| Err(Kind::Statement.error(problem).because("template"));
     let template = match &policy.form {
-        Form::Template(expected) if expected.hash() == template.hash() => {
+        Form::Template(expected) if expected.proves_the_same_as(&template) => {
             template.sharing_readers_of(expected)
         }
         Form::Template(expected) if expected.request(0).host() != template.request(0).host() => {

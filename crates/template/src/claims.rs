@@ -4,9 +4,23 @@
 
 use blindnotary_shape::{Declared, Shape};
 
-use crate::{mistakes::Mistakes, tables::has_limit, template::Template};
+use crate::{
+    json::Json,
+    mistakes::Mistakes,
+    tables::has_limit,
+    template::{Template, hash_of},
+};
+
+/// A request's keys that are only its author's word to a verifier. They change nothing that is sent or proved.
+const ASSURANCES: [&str; 2] = ["no_skipped_debts", "allow_moved_funds"];
 
 impl Template {
+    /// Whether a proof of `other` is a proof of this template too, since they differ at most in their authors'
+    /// assurances. A verifier takes those from its own template alone.
+    pub fn proves_the_same_as(&self, other: &Self) -> bool {
+        hash_without_assurances(self.members.clone()) == hash_without_assurances(other.members.clone())
+    }
+
     fn closed_shape(&self) -> Option<&Shape> {
         self.shape().filter(|it| it.is_closed())
     }
@@ -55,8 +69,9 @@ impl Template {
     pub fn check_skips(&self) -> Result<(), Mistakes> {
         refuse(self.open_skips(), |part| {
             format!(
-                "the limit reads nothing in {part}, which could hold a debt. In an outline write {{skip but digits}}. \
-                 If the bank never puts a debt there, add \"no_skipped_debts\": true"
+                "the limit reads nothing in {part}, which could hold a debt. If the bank never puts one there, add \
+                 \"no_skipped_debts\": true, and earlier proofs will do. Or else write {{skip but digits}} in an outline, \
+                 which needs new proofs"
             )
         })
     }
@@ -65,11 +80,24 @@ impl Template {
     pub fn check_fetches(&self) -> Result<(), Mistakes> {
         refuse(self.movable_funds(), |name| {
             format!(
-                "{name} rests on several fetches, so money that is moved between two could count twice. Use one page \
-                 that has all the accounts, or give each payment's date a field. Or else add \"allow_moved_funds\": true"
+                "{name} rests on several fetches, so money that is moved between two could count twice. For new \
+                 proofs, use one page that has all the accounts, or give each payment's date a field. Or else add \
+                 \"allow_moved_funds\": true, and earlier proofs will do"
             )
         })
     }
+}
+
+/// The hash that a template of these `members` had before its author added any assurance.
+pub(crate) fn hash_without_assurances(mut members: Vec<(String, Json)>) -> [u8; 32] {
+    if let Some((_, Json::Array(requests))) = members.iter_mut().find(|it| it.0 == "requests") {
+        for request in requests {
+            if let Json::Object(keys) = request {
+                keys.retain(|(key, _)| !ASSURANCES.contains(&key.as_str()));
+            }
+        }
+    }
+    hash_of(members)
 }
 
 /// Nobody picks the rows of a list of all, so its fields aren't tied.

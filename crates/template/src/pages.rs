@@ -179,9 +179,9 @@ impl Template {
         })
     }
 
-    /// The same template, which shares the readers of `known` if that has the same hash.
+    /// The same template, which shares the readers of `known` if that [proves the same](Self::proves_the_same_as).
     pub fn sharing_readers_of(self, known: &Self) -> Self {
-        if self.hash() == known.hash() { Self { pages: known.pages.clone(), ..self } } else { self }
+        if self.proves_the_same_as(known) { Self { pages: known.pages.clone(), ..self } } else { self }
     }
 
     /// What people call the field of its shape that has this name.

@@ -211,7 +211,7 @@ pub(crate) fn check_current(version: u8) -> Result<(), String> {
     }
 }
 
-fn hash_of(members: Vec<(String, Json)>) -> [u8; 32] {
+pub(crate) fn hash_of(members: Vec<(String, Json)>) -> [u8; 32] {
     let canonical = Json::Object(members).sorted().compact();
     Sha256::new().chain_update("blindnotary template v1\n").chain_update(canonical).finalize().into()
 }

@@ -26,9 +26,9 @@ impl Genuine {
     /// Checks that the proof is what `policy` expects, at `now_ms` milliseconds since 1970.
     pub fn judge(self, policy: &Policy, now_ms: u64) -> Result<Verified> {
         let Self { mut contents, witnesses, rules } = self;
-        // The same template can have its keys in any order, and that of the findings is the lender's to choose.
+        // The same template can have its keys in any order, and other assurances. Those are the lender's to choose.
         if let (Form::Template(expected), Some(findings)) = (&policy.form, &mut contents.findings)
-            && expected.hash() == findings.template.hash()
+            && expected.proves_the_same_as(&findings.template)
         {
             findings.template = Template::clone(expected).sharing_readers_of(&findings.template);
         }

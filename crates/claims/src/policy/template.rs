@@ -18,7 +18,7 @@ pub(super) fn check(expected: &Template, proof: &Verified, rules: HandshakeRules
         _ => ", or from this one before or after a change to any of its values".to_owned(),
     };
     let problem = format_args!("the proof was made from another template{which}");
-    expect("template", template.hash() == expected.hash(), problem)?;
+    expect("template", expected.proves_the_same_as(template), problem)?;
     template
         .check_rules()
         .map_err(|mistakes| unmet("template", format!("the template is unsafe: {mistakes}")))?;

@@ -65,6 +65,41 @@ fn amounts_without_a_date_count_over_several_fetches_only_if_their_author_allows
     Loan::new(&paged).template.check_faults().unwrap();
 }
 
+#[test]
+fn an_assurance_counts_only_in_the_lenders_copy_and_needs_no_new_proof() {
+    let mut limit = request("/loans", json!({"loans": [{"owed": "{debt}"}], "messages": "{skip}"}));
+    limit["lists"] = json!({"/loans": {"take": "all", "most": 4, "end": {"fewer_than": 50}}});
+    let limit = json!({"version": 4, "holes": {"token": "random"}, "requests": [limit],
+        "fields": {"debt": {"type": "amount", "like": "1234", "sum_at_most": "1000"}}});
+    let mut paged = income();
+    paged["version"] = 4.into();
+    for (plain, key, reason, pages) in [
+        (limit, "no_skipped_debts", "partial", vec![r#"{"loans":[{"owed":12}],"messages":[]}"#.to_owned()]),
+        (paged, "allow_moved_funds", "window", [1, 2].map(|id| statement("c-17", &[(id, 5000)])).into()),
+    ] {
+        let mut assured = plain.clone();
+        assured["requests"][0][key] = true.into();
+        let mut retitled = assured.clone();
+        retitled["title"] = "Another".into();
+        let [plain, assured, retitled] = [plain, assured, retitled].map(|it| Loan::new(&it).template);
+        let author = blindnotary_trust::SecretKey::generate();
+        let amendment = blindnotary_template::Amendment::sign(&plain, [], &author);
+        amendment.check(&assured.signed(&author), &[]).unwrap();
+        amendment.check(&retitled.signed(&author), &[]).unwrap_err();
+
+        for borrowers in [&plain, &assured] {
+            let mut loan = Loan::new(&serde_json::from_str(&borrowers.to_json()).unwrap());
+            pages.iter().enumerate().for_each(|(index, body)| _ = loan.fetch(&[index], &page(body)));
+            let proof = loan.proof().unwrap();
+            for (lenders, expected) in [(&assured, "valid"), (&plain, reason), (&retitled, "template")] {
+                loan.template = lenders.clone();
+                let verdict = loan.verify(&proof).map_or_else(|error| error.reason.unwrap(), |_| "valid");
+                assert_eq!(verdict, expected, "{key}");
+            }
+        }
+    }
+}
+
 /// The readers of stored proofs spare a `unique` link the rule against one repeated digit.
 #[test]
 #[should_panic(expected = "a placeholder pairs two people")]
