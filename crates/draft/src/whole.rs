@@ -61,7 +61,8 @@ impl Draft {
                 self.hold_lists(interview, pointer, &mut narrowing)?;
                 self.hold_groups(interview, pointer, (shape, &mut narrowing.file))?;
                 narrowing.hold_skips(interview, pointer, shape)?;
-            } else if pointer.kind == Kind::Amount {
+            }
+            if pointer.kind == Kind::Amount {
                 review_fetches(interview, pointer, &movable, &mut narrowing.file)?;
             }
         }

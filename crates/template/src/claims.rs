@@ -46,14 +46,12 @@ impl Template {
     pub fn movable_funds(&self) -> Vec<(usize, String)> {
         let fields = Vec::from_iter(self.closed_shape().into_iter().flat_map(Shape::fields));
         let has_floor = |field: &Declared, key: &str| {
-            field
-                .tests
-                .get(key)
-                .is_some_and(|it| !it[0].starts_with('-') && it[0].contains(|c| !"0.".contains(c)))
+            let is_above_zero = |it: &str| !it.starts_with('-') && it.contains(|c| !"0.".contains(c));
+            self.bound_is_input(&field.name, key)
+                || field.tests.get(key).is_some_and(|it| is_above_zero(&it[0]))
         };
         let is_balance = |field: &&Declared| {
             (has_floor(field, "at_least") || has_floor(field, "sum_at_least"))
-                && !field.tests.keys().any(|key| key.ends_with("at_most"))
                 && !fields.iter().any(|it| it.kind == "date" && shares_row(it, field))
         };
         let balances = || fields.iter().filter(is_balance).filter_map(|it| Some((*it.requests.first()?, it)));
@@ -63,6 +61,13 @@ impl Template {
                 && !self.requests[request].allow_moved_funds
         };
         balances().filter(is_movable).map(|(request, field)| (request, field.name.clone())).collect()
+    }
+
+    /// Whether the lender supplies the bound `key` of the field `name`, which may then be above zero.
+    fn bound_is_input(&self, name: &str, key: &str) -> bool {
+        let fields = self.members.iter().find(|it| it.0 == "fields").map(|it| &it.1);
+        let bound = fields.and_then(|it| it.member(name)?.member(key));
+        matches!(bound, Some(Json::String(text)) if text.starts_with("{{"))
     }
 
     /// Fails if it has [`Template::open_skips`]. Stored proofs may have such a template.

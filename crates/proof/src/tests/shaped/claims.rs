@@ -66,6 +66,26 @@ fn amounts_without_a_date_count_over_several_fetches_only_if_their_author_allows
 }
 
 #[test]
+fn a_floor_can_be_moved_beside_a_cap_and_as_an_input_from_zero() {
+    for (bounds, is_movable) in [
+        (json!({"at_least": "5000", "at_most": "10000000"}), true),
+        (json!({"at_least": "{{least}}"}), true),
+        (json!({"at_least": "0", "at_most": "5000"}), false),
+    ] {
+        let mut field = bounds.clone();
+        (field["type"], field["like"]) = ("amount".into(), "1234".into());
+        let mut template = json!({"version": 4, "link": "owner", "requests": [
+            request("/checking", json!({"customer": "{owner}", "balance": "{checking}"})),
+            request("/savings", json!({"customer": "{owner}", "saved": "{savings}"})),
+        ], "fields": {"owner": income()["fields"]["owner"], "checking": field, "savings": field}});
+        if bounds["at_least"] == "{{least}}" {
+            template["inputs"] = json!({"least": {"type": "integer", "range": [0, 9000], "label": "Least"}});
+        }
+        assert_eq!(Loan::new(&template).template.check_fetches().is_err(), is_movable, "{bounds}");
+    }
+}
+
+#[test]
 fn an_assurance_counts_only_in_the_lenders_copy_and_needs_no_new_proof() {
     let mut limit = request("/loans", json!({"loans": [{"owed": "{debt}"}], "messages": "{skip}"}));
     limit["lists"] = json!({"/loans": {"take": "all", "most": 4, "end": {"fewer_than": 50}}});
