@@ -489,6 +489,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A payment spelled as a date passed for a read](payment-spelled-as-a-date.md)
 - [A yes to a read sent a payment](yes-to-a-read-sent-a-payment.md)
 - [`--allow reads` sent a figure that had letters](a-figure-with-letters-passed-for-a-word.md)
+- [`--allow reads` sent a figure in a header's name, or in a browser's header](a-figure-passed-in-a-browsers-header.md)
 
 ## Counting a login's lost sessions
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use blindnotary_decisions::{Error, Party, login::headers::is_browsers_own};
 use blindnotary_proof::{
     Choices, Template, Values, shell_word,
-    template::{Input, Request, shape::MAX_PAGES},
+    template::{Input, Place, Request, shape::MAX_PAGES},
 };
 use percent_encoding::percent_decode_str;
 
@@ -246,22 +246,71 @@ fn has_own_arguments(rules: &Rules, index: usize) -> bool {
         || (!only_counts && may_give_orders(&own, url_of(request).target(), template))
 }
 
-/// Whether a cookie or a header of `request` has more than holes and plain words, and isn't the browser's or the
-/// borrower's.
+/// Whether the name or the value of a cookie or a header of `request` has more than holes and plain words, and isn't
+/// what browsers write there or what the borrower has sent.
 fn has_own_header(rules: &Rules, request: &Request) -> bool {
+    let template = rules.template;
     let is_plain = |value: &str| value.split([' ', '=']).all(is_word);
+    let may_be_named = |name: &str, value: &str| !has_digit(name) || is_only_place(template, name, value);
     let is_own_cookie = |pair: &str| {
         let (name, value) = pair.trim().split_once('=').unwrap_or(("", pair));
-        !is_plain(value) && !rules.seen.iter().any(|seen| seen.cookies().any(|it| it == (name, value)))
+        let sent = || rules.seen.iter().flat_map(|seen| seen.cookies()).filter(|it| it.0 == name);
+        let is_harmless = is_plain(value) && (may_be_named(name, value) || sent().next().is_some());
+        !is_harmless && !sent().any(|it| it.1 == value)
+    };
+    let is_own = |name: &str, value: &str| {
+        let sent = || rules.seen.iter().flat_map(|seen| seen.header(name));
+        let is_harmless = (is_plain(value) || is_as_browsers_write(template, name, value))
+            && (may_be_named(name, value) || sent().next().is_some());
+        !is_harmless && !sent().any(|it| it == value)
     };
     headers_of(request).iter().filter_map(|line| line.split_once(": ")).any(|(name, value)| match name {
         "cookie" => value.split(';').any(is_own_cookie),
-        _ => {
-            !is_plain(value)
-                && !is_browsers_own(name, value.as_bytes())
-                && !rules.seen.iter().any(|seen| seen.header(name).any(|it| it == value))
-        }
+        _ => is_own(name, value),
     })
+}
+
+fn has_digit(text: &str) -> bool {
+    text.contains(|it: char| it.is_ascii_digit())
+}
+
+/// Whether `value` has a hole that stands only under `name`, and that no page gives. The borrower then has it under
+/// that name, as with a cookie `TS01a2`.
+fn is_only_place(template: &Template, name: &str, value: &str) -> bool {
+    let Some((hole, _)) = value.split_once("{{").and_then(|it| it.1.split_once("}}")) else { return false };
+    let is_here = |place: &Place| matches!(place, Place::Cookie(it) | Place::Header(it) if it.eq_ignore_ascii_case(name));
+    template.all_requests().all(|request| {
+        request.holes().all(|(it, place)| it != hole || is_here(place))
+            && request.given_holes().all(|it| it != hole)
+    })
+}
+
+/// Whether `value` has no figure but those that browsers write in the header `name`.
+fn is_as_browsers_write(template: &Template, name: &str, value: &str) -> bool {
+    const FIXED: [&str; 10] =
+        ["0", "1", "?0", "?1", "u=0", "u=1", "max-age=0", "charset=utf-8", "v=b3", "es-419"];
+    let is_usual = |part: &str| {
+        let part = part.trim().to_ascii_lowercase();
+        !has_digit(&without_holes(&part))
+            || FIXED.contains(&&*part)
+            || ["q=0.0", "q=0.00"].contains(&&*form_of(&part)) && part.starts_with("q=0.")
+    };
+    match &*name.to_ascii_lowercase() {
+        "user-agent"
+        | "sec-ch-ua"
+        | "sec-ch-ua-full-version"
+        | "sec-ch-ua-full-version-list"
+        | "sec-ch-ua-platform-version" => true,
+        "origin" | "referer" => {
+            let host_of = |url: &str| url.split(['/', '?', '#']).nth(2).map(str::to_owned);
+            let urls =
+                template.requests().iter().map(Request::url).chain(template.login().map(str::to_owned));
+            let is_known =
+                |host: String| is_word(&host) || urls.flat_map(|it| host_of(&it)).any(|it| it == host);
+            host_of(value).is_some_and(is_known) && !value.contains('#') && !is_ordering(value, template)
+        }
+        _ => is_browsers_own(name, value.as_bytes()) && value.split([',', ';']).all(is_usual),
+    }
 }
 
 /// Whether the `own` arguments of `target` say more than a path could, as a lone word such as `view=all` doesn't.
@@ -294,7 +343,12 @@ pub(crate) fn arguments(target: &str, template: &Template) -> Vec<String> {
         key.split(['[', ']', '$']).all(is_word) && (is_hole || is_date(value, template))
     };
     let is_version = |segment: &str| ["v0", "v0.0"].contains(&&*form_of(segment).to_ascii_lowercase());
-    let in_path = path.split(['/', ';']).filter(|it| !is_word(it) && !is_version(it));
+    let mut in_path = Vec::from_iter(path.split(['/', ';']).filter(|it| !it.is_empty()));
+    // An API has one version, which stands before what is read.
+    if let Some(at) = in_path.iter().position(|it| is_version(it)).filter(|at| at + 1 < in_path.len()) {
+        in_path.remove(at);
+    }
+    let in_path = in_path.into_iter().filter(|it| !is_word(it));
     let all = in_path.chain(query.split(['&', ';']));
     all.filter(|it| !it.is_empty() && !is_filled(it)).map(str::to_owned).collect()
 }

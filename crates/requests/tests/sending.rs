@@ -3,7 +3,7 @@
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_proof::{Choices, Template, Values, template::Observed};
 use blindnotary_requests::{
-    approval::{check_approved, request_names, unapproved},
+    approval::{addresses_with_arguments, check_approved, request_names, unapproved},
     draft::{DraftOptions, draft_template},
     sending::{ALLOW_READS, check_sending},
 };
@@ -858,6 +858,8 @@ fn allowing_reads_covers_no_argument_of_the_templates_own() {
         ("pay/stranger/9e2", false),
         ("pay/stranger/+900", false),
         ("pay/stranger/v900", false),
+        ("pay/stranger/v9.9", false),
+        ("pay/v4/v7/stranger", false),
         ("pay/{{id}}/900x", false),
         ("pay/all/ann@thief.example", false),
         ("pay/2027-01-10?to=stranger", false),
@@ -927,6 +929,20 @@ fn allowing_reads_covers_no_figure_in_a_header_unless_the_borrower_sent_it() {
         ("Cookie", "view=all; amount=900", false),
         ("Cookie", "view=all", true),
         ("X-Channel", "web", true),
+        ("X-Amount-900", "yes", false),
+        ("Cookie", "amount900=yes", false),
+        ("Accept", "application/json;amount=900", false),
+        ("Accept", "application/json;q=9.00", false),
+        ("Accept", "text/html,application/xml;q=0.9,*/*;q=0.8,application/signed-exchange;v=b3", true),
+        ("Referer", "https://bank.example/confirm?to=4711&amount=900", false),
+        ("Referer", "https://bank.example/#amount=900", false),
+        ("Referer", "https://usd900.bank.example/", false),
+        ("Referer", "https://bank.example/accounts/overview", true),
+        ("Origin", "https://www.bank.example", true),
+        ("Sec-Order", "to=4711;amount=900", false),
+        ("X-B3-Order", "to=4711;amount=900", false),
+        ("Sec-Fetch-User", "?1", true),
+        ("User-Agent", "Mozilla/5.0 (X11; Linux x86_64)", true),
         ("Accept-Language", "en-GB,en;q=0.9", true),
     ] {
         let mut second = with_token("bank.example/accounts");
@@ -936,6 +952,25 @@ fn allowing_reads_covers_no_figure_in_a_header_unless_the_borrower_sent_it() {
         let made = Request::new("bank.example/me").unwrap().header(name, value).unwrap();
         assert!(is_approved(&template, &pasted(&template, made), &["bank.example", "reads"]), "{value}");
     }
+}
+
+#[test]
+fn a_name_may_have_digits_if_the_borrower_has_its_value_under_that_name() {
+    let covers = |cookies: &str| {
+        let mut second = with_token("bank.example/accounts");
+        second["headers"]["Cookie"] = cookies.into();
+        addresses_with_arguments(&template(json!([second]), json!({}))).is_empty()
+    };
+    assert!(covers("TS01a2={{guard}}"));
+    assert!(!covers("sid={{guard}}; amount900={{guard}}"));
+}
+
+/// Nothing tells an amount from an API's version or a browser's.
+#[test]
+#[should_panic(expected = "allowing reads covers it")]
+fn known_issue_allowing_reads_covers_an_amount_that_is_spelled_as_a_version() {
+    let template = template(json!([with_token("bank.example/pay/v9.9/stranger")]), json!({}));
+    assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
 }
 
 /// All that the borrower is asked about, and the names that their yes adds.
