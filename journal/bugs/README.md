@@ -236,6 +236,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Only a draft guarded a claim against skips and moved money](only-a-draft-guarded-a-claim.md)
 - [The key that a refusal asked for made another template](an-assurance-made-another-template.md)
 - [A cap beside a floor let moved money count twice](a-cap-let-moved-money-count.md)
+- [A saved filter hid a debt from a list and its count](a-saved-filter-hid-a-debt.md)
 - [An amendment swapped titles that a text parted from their rows](titles-moved-behind-a-text.md)
 
 ## What else a page can be taken for

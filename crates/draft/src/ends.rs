@@ -96,6 +96,14 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
     if !is_table {
         check_cursors(interview, &name, &firsts)?;
     }
+    if keys["end"].get("count").is_some() {
+        interview.doubt(
+            Beside::of_rows(format!("{name}.filtered"), name.clone(), Vec::new()),
+            "a filter that the bank keeps with a login, such as \"small loans only\", may hide rows from both the list and \
+             its count",
+            "set each filter on the bank's page, and use a request that still gives every row",
+        )?;
+    }
     let longest = pages.values().flatten().map(|it| it.rows).max().unwrap_or_default();
     let size = keys["end"]["fewer_than"].as_u64().map(|it| it as usize);
     let most = keys["most"].as_u64().filter(|_| !own.skips).map_or(usize::MAX, |it| it as usize);
