@@ -6,7 +6,7 @@
 
 **Cause.** Only the like elements around the last text before the rows counted as titles.
 
-**Fix.** Beside a row with two figures, any edit counts as one of the titles unless it is [known to be something else](../../docs/spec/amendments.md#titles). Beside a row with one, so does any edit in a run of like elements, wherever that stands.
+**Fix.** Beside a row with two figures, any edit counts as one of the titles unless it is known to be something else. Beside a row with one, so does any edit in a run of like elements, wherever that stands.
 
 **Cost.** If such rows have no titles in their own table, a reworded paragraph of the page's content needs a new template. We didn't measure the share of changes that this takes.
 
@@ -14,4 +14,4 @@
 
 **Wrong guess.** We first spared all of a `footer`, an `aside` or a `nav`. A card's titles can stand in its own footer, so a run of like elements counts there too.
 
-**What remains.** Titles of unlike markup can still be moved if they stand in such an element, or if the author made the other amount a `{text}`.
+**Since then.** This rule missed other titles and refused harmless edits, so [another has replaced it](titles-were-guessed-by-place.md).

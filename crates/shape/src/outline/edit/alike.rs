@@ -90,9 +90,17 @@ fn required_tokens(node: &Node) -> Vec<&Token> {
 /// The runs of letters in a text's constants.
 pub fn constant_words(token: &Token) -> Vec<String> {
     let written = if token.reads == Reads::Text { &token.parts[0].written[..] } else { "" };
+    constants(written)
+        .split(|c: char| !c.is_alphabetic())
+        .filter(|it| !it.is_empty())
+        .map(str::to_owned)
+        .collect()
+}
+
+/// What a page shows for this part of an outline, with a space for each hole.
+pub fn constants(written: &str) -> String {
     let constants = written.split('{').map(|it| it.split_once('}').map_or(it, |(_, after)| after));
-    let text = blindnotary_text::unescape(Vec::from_iter(constants).join(" "));
-    text.split(|c: char| !c.is_alphabetic()).filter(|it| !it.is_empty()).map(str::to_owned).collect()
+    blindnotary_text::unescape(Vec::from_iter(constants).join(" ")).into_owned()
 }
 
 /// Whether both are texts, or tags with the same attributes. A value with a hole may be any.

@@ -9,6 +9,7 @@ mod fold;
 mod labels;
 mod mask;
 mod name;
+mod phrases;
 mod reworded;
 mod spots;
 mod standing;

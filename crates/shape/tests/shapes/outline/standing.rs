@@ -113,16 +113,111 @@ fn no_amendment_moves_titles_wherever_they_stand_and_whatever_their_markup() {
     assert!(is_amendable(&titled(table), one(), &titled(shown).replace("Hello", "Welcome")));
 }
 
+/// An outline and its page, with `titles` before rows that have these `cells`. ONE and TWO stand for the titles.
+fn retitled(titles: &str, rows: &str, cells: [&str; 2], moved: [&str; 2]) -> (String, String) {
+    let filled = |[one, two]: [&str; 2], cells: String| {
+        titles.replace("ONE", one).replace("TWO", two) + &rows.replace("CELLS", &cells)
+    };
+    let outline = filled(["Balance", "Limit"], format!("{{rows accounts}}{}{{end}}", cells[0]));
+    (outline, filled(moved, cells[1].into()))
+}
+
+const TWO_AMOUNTS: [&str; 2] =
+    ["<tr><td>{funds}</td><td>{like funds}</td></tr>", "<tr><td>$9,000.00</td><td>$12.00</td></tr>"];
+
+#[test]
+fn no_amendment_moves_held_words_whatever_else_seems_to_title_the_row() {
+    let with_text = ["<tr><td>{funds}</td><td>{text}</td></tr>", TWO_AMOUNTS[1]];
+    for titles in [
+        "<table><tr><th>ONE</th><th>TWO</th></tr></table>",
+        "<nav><b>ONE</b><i>TWO</i></nav>",
+        "<h1>Accounts: ONE and TWO</h1>",
+        "<div><span title=\"ONE\">$</span><span title=\"TWO\">$</span></div>",
+    ] {
+        for own in ["", "<tr><th>USD</th><th>USD</th></tr>", "<tr><th>Now</th><th>USD</th></tr>"] {
+            let rows = format!("<main><h2>Today</h2><table>{own}CELLS</table></main>");
+            for cells in [TWO_AMOUNTS, with_text] {
+                for moved in [["Limit", "Balance"], ["Credit line", "Your balance"]] {
+                    let (outline, page) = retitled(titles, &rows, cells, moved);
+                    assert!(!is_amendable(&outline, one(), &page), "{outline} {page}");
+                }
+            }
+        }
+    }
+
+    let (outline, _) = retitled("<p><b>ONE</b><b>TWO</b></p>", "<table>CELLS</table>", with_text, ["", ""]);
+    let copies = Rig::new(&outline, one()).wherever(&Change::Add("<b>Limit</b>".into()));
+    let mut first = Vec::from_iter(copies.iter().flat_map(|it| it.shape.edits()));
+    first.retain(|it| it.after == "Balance");
+    // The last of these places is inside the title itself.
+    first.pop();
+    assert!(!first.is_empty() && first.iter().all(|it| !it.is_amendable));
+}
+
+#[test]
+fn no_amendment_renames_what_may_title_two_amounts() {
+    for titles in [
+        "<div><span>ONE</span><a>TWO</a></div>",
+        "<h1>ONE, TWO</h1>",
+        "<footer><b>ONE</b><i>TWO</i></footer>",
+    ] {
+        for own in ["", "<tr><th>USD</th><th>USD</th></tr>"] {
+            let rows = format!("<main><table>{own}CELLS</table></main>");
+            let (outline, page) = retitled(titles, &rows, TWO_AMOUNTS, ["Line", "Funds"]);
+            assert!(!is_amendable(&outline, one(), &page), "{page}");
+        }
+    }
+}
+
+#[test]
+fn no_amendment_renames_a_line_of_titles_that_stands_apart_from_one_amount() {
+    let cells = ["<tr><td>{funds}</td><td>{text}</td></tr>", "<tr><td>$9,000.00</td><td>Roof</td></tr>"];
+    let titles = "<table><tr><td>ONE</td><td>TWO</td></tr></table>";
+    let (outline, page) = retitled(titles, "<table>CELLS</table>", cells, ["Owed", "Limit"]);
+    assert!(!is_amendable(&outline, one(), &page));
+}
+
 #[test]
 #[should_panic(expected = "an amendment can swap the columns")]
-fn known_issue_an_amendment_moves_titles_of_unlike_markup_in_a_footer() {
-    let layout = |rows: &str, [one, two]: [&str; 2]| {
-        format!("<ul>{rows}</ul><footer><b>{one}</b><i>{two}</i></footer>")
-    };
-    let outline =
-        layout("{rows accounts}<li><b>{funds}</b><i>{like funds}</i></li>{end}", ["Balance", "Limit"]);
-    let page = layout("<li><b>$9,000.00</b><i>$12.00</i></li>", ["Limit", "Balance"]);
+fn known_issue_an_amendment_moves_titles_that_get_new_words() {
+    let rows = "<table><tr><th>Now</th><th>USD</th></tr>CELLS</table>";
+    let (outline, page) = retitled("<p><b>ONE</b><b>TWO</b></p>", rows, TWO_AMOUNTS, ["Line", "Funds"]);
     assert!(!is_amendable(&outline, one(), &page), "an amendment can swap the columns");
+}
+
+#[test]
+fn an_edit_that_moves_no_title_is_amendable_beside_any_rows() {
+    let frame = "<head><link rel=\"stylesheet\" href=\"/a.css\"></head>\
+                 <nav><a>Home</a><a>Help</a></nav><main><h2>Accounts</h2>ROWS<p>Call us any time.</p></main>\
+                 <footer><p>Thank you for banking with us.</p><p>Copyright 2026</p></footer>";
+    let table = "<table><tr><th>Name</th><th>Balance</th></tr>[<tr><td><b>NAME</b><i>NO</i></td><td>OWN</td></tr>]</table>";
+    for (rows, needs_titles) in [
+        (table, false),
+        ("<ul>[<li><b>NAME</b><i>NO</i><span>OWN</span></li>]</ul>", false),
+        ("<div>[<dl><dt>Balance</dt><dd>OWN</dd><dt>Limit</dt><dd>OTHER</dd></dl>]</div>", false),
+        ("<div>[<p><b>OWN</b><i>OTHER</i></p>]</div>", true),
+    ] {
+        let filled = |values: [&str; 6]| {
+            let names = ["[", "]", "NAME", "NO", "OWN", "OTHER"].into_iter().zip(values);
+            names.fold(frame.replace("ROWS", rows), |text, (name, value)| text.replace(name, value))
+        };
+        let outline = filled(["{rows accounts}", "{end}", "{text}", "{digits}", "{funds}", "{like funds}"]);
+        let page = filled(["", "", "Roof", "4410", "$7,100.00", "$12.00"]);
+        for (old, new, loses_word) in [
+            ("Help", "Support", false),
+            ("</nav>", "<a>Accounts</a></nav>", false),
+            ("2026", "2027", false),
+            ("a.css", "b.css", false),
+            ("</head>", "<link rel=\"stylesheet\" href=\"/b.css\"></head>", false),
+            ("<main>", "<main><p>Your accounts are closed on Monday</p>", false),
+            ("Thank you", "Thanks", true),
+            ("Call us", "Phone us", true),
+            ("<p>Call us any time.</p>", "", true),
+        ] {
+            let is_refused = loses_word && needs_titles;
+            assert_eq!(is_amendable(&outline, one(), &page.replace(old, new)), !is_refused, "{rows} {new}");
+        }
+    }
 }
 
 #[test]
@@ -162,7 +257,7 @@ fn no_amendment_moves_the_titles_of_columns() {
             let amendable = Vec::from_iter(edited.shape.edits().map(|it| it.is_amendable));
             assert!(!amendable.is_empty() && !amendable.contains(&true), "{layout} {titles}");
         }
-        for (old, new) in [("Accounts", "Your accounts"), ("Bye", "Closed on 3 May")] {
+        for (old, new) in [("Accounts", "Your accounts"), ("Bye", "Bye. Closed on 3 May")] {
             let honest = page("Name Balance Limit").replace(old, new);
             assert!(is_amendable(&outline, lists.clone(), &honest), "{honest}");
         }
