@@ -233,6 +233,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The oldest row's sign went unconfirmed](the-oldest-rows-sign-went-unconfirmed.md)
 - [An amendment moved a field to a limit, or hid a row's kind](amendment-moved-a-label-or-hid-a-kind.md)
 - [A heading of JSON that had an amount wasn't doubted](a-heading-with-an-amount-was-not-doubted.md)
+- [A heading with an id or an inner list passed for a row (partly open)](a-heading-with-an-id-passed-for-a-row.md)
 - [Only a draft guarded a claim against skips and moved money](only-a-draft-guarded-a-claim.md)
 - [The key that a refusal asked for made another template](an-assurance-made-another-template.md)
 - [A cap beside a floor let moved money count twice](a-cap-let-moved-money-count.md)

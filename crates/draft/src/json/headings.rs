@@ -84,24 +84,30 @@ impl Skeleton {
         let all = || items.iter().flatten().copied().zip(counts.iter().flatten().copied());
         let rows = Rows::new(all(), &self.telling(interview, path, depth));
 
-        let is_inner = self.lists_around(path).all(|it| it.path.len() <= depth);
-        let is_row = |item: &Node, has_rows_below: bool| {
-            let amounts = self.follow(path, depth + 1..path.len(), vec![item]);
-            let has_digit = |first: char| {
-                amounts
-                    .iter()
-                    .filter_map(|it| it.text())
-                    .any(|it| it.contains(|c| (first..='9').contains(&c)))
-            };
-            // A group has its own rows, and a limit shows its author each amount that it leaves out.
-            has_digit('0') && (!is_inner || interview.is_capped(&field.name) || rows.has_number_of_its_own(item, &amounts))
-                // A heading above no rows has nothing to add up.
-                || !has_rows_below && has_digit('1') && rows.has_only_usual_keys(item)
-        };
         let mut doubted = Vec::new();
         for (items, counts) in items.iter().zip(&counts) {
-            let is_doubted = |&at: &usize| !counts[at] && !is_row(items[at], counts[at..].contains(&true));
-            doubted.extend((0..items.len()).filter(is_doubted).map(|at| items[at]));
+            let amounts = items.iter().map(|&item| self.follow(path, depth + 1..path.len(), vec![item]));
+            let amounts = Vec::from_iter(amounts);
+            let sums = Vec::from_iter(amounts.iter().map(|it| added_up(it)));
+            let is_row = |at: usize| {
+                let Some(sum) = sums[at] else { return false };
+                let is_subtotal = || {
+                    let makes = |run: &mut dyn Iterator<Item = &Option<i128>>| {
+                        let mut run = run.flatten().scan(0, |so_far: &mut i128, it| {
+                            *so_far = so_far.saturating_add(*it);
+                            Some(*so_far)
+                        });
+                        run.any(|it| it.unsigned_abs() == sum.unsigned_abs())
+                    };
+                    makes(&mut sums[at + 1..].iter()) || makes(&mut sums[..at].iter().rev())
+                };
+                // A limit shows its author each amount that it leaves out.
+                interview.is_capped(&field.name)
+                    || sum != 0 && rows.has_number_of_its_own(items[at], &amounts[at]) && !is_subtotal()
+                    // A heading above no rows has nothing to add up.
+                    || sum != 0 && !counts[at..].contains(&true) && rows.has_only_usual_keys(items[at])
+            };
+            doubted.extend((0..items.len()).filter(|&at| !counts[at] && !is_row(at)).map(|at| items[at]));
         }
         rows.examples(&doubted)
     }
@@ -212,6 +218,18 @@ impl<'n> Rows<'n> {
             |(key, text): &(String, &str)| self.words.contains(&(key.clone(), without_figures(text)));
         free.iter().any(is_number) && free.iter().all(|it| is_number(it) || is_usual(it))
     }
+}
+
+/// The sum of an item's amounts in hundredths, if it has any. It only tells a subtotal, so any usual spelling will do.
+fn added_up(amounts: &[&Node]) -> Option<i128> {
+    let read = |text: &str| {
+        let fraction = text.rsplit_once(['.', ',']).map_or("", |it| it.1);
+        let decimals = Some(fraction.bytes().take_while(u8::is_ascii_digit).count()).filter(|it| *it < 3);
+        let digits: i128 = text.replace(|c: char| !c.is_ascii_digit(), "").parse().ok()?;
+        let sign = if text.contains(['-', '−', '(']) { -1 } else { 1 };
+        Some(digits.saturating_mul(sign * [100, 10, 1][decimals.unwrap_or(0)]))
+    };
+    amounts.iter().filter_map(|it| read(it.text()?)).reduce(i128::saturating_add)
 }
 
 /// Whether a value is a word or a code. A flag or a blank can't be a row's own kind, and may only lack a title.

@@ -325,6 +325,51 @@ fn whatever_a_proof_passes_over_is_doubted_unless_it_is_known_to_be_a_row() {
     drafted(&|own| row("account", own, "Loans", "n/a"), "").doubts("funds.headings", "Loans");
 }
 
+/// A draft from lists with an item of the kind "Loans" between their accounts. It differs from those in its `amount` alone.
+fn with_loans_between(amount: &str, is_in_list: bool) -> Outcome {
+    let shown = |sum: &str| if is_in_list { json!([{"booked": sum}]) } else { sum.into() };
+    let row = |view: &str, no: usize, sum: &str| json!({"view": view, "no": no, "sum": shown(sum)});
+    let of = |(name, own, sum): (&str, usize, &str)| {
+        let items = [
+            row("account", own, sum),
+            row("Loans", own + 1, amount),
+            row("account", own + 2, "41.25"),
+            row("account", own + 3, "1000.00"),
+        ];
+        json!({"name": name, "items": items})
+    };
+    let said = "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; hold items.view; free rest";
+    let said = format!("{said}{}", if is_in_list { "; set funds.list4=2" } else { "" });
+    of_json([("Ann", 4410, "300.50"), ("Bob", 7720, "812.25")].map(of), &said)
+}
+
+#[test]
+fn an_item_with_a_number_of_its_own_is_doubted_if_its_amount_is_zero_or_a_subtotal() {
+    for is_in_list in [false, true] {
+        for amount in ["0.00", "41.25", "1041.25", "-1,041.25", "812.25"] {
+            with_loans_between(amount, is_in_list).doubts("funds.headings", "Loans");
+        }
+        with_loans_between("90.00", is_in_list).text();
+    }
+}
+
+#[test]
+fn a_heading_whose_amount_is_in_an_inner_list_is_doubted() {
+    let row =
+        |view: &str, nick: &str, sum: &str| json!({"view": view, "nick": nick, "sums": [{"booked": sum}]});
+    let of = |(name, nick, sum): (&str, &str, &str)| json!({"name": name, "items": [row("row", nick, sum), row("header", "Loans", "90.00"), row("row", "Car", "41.00")]});
+    let said = "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; set funds.list4=2; hold items.view; free rest";
+    of_json([("Ann", "Roof", "300.50"), ("Bob", "Trip", "812.25")].map(of), said)
+        .doubts("funds.headings", "Loans");
+}
+
+#[test]
+#[should_panic(expected = "a heading passes for a row")]
+fn known_issue_a_heading_with_a_number_and_an_amount_of_its_own_is_not_doubted() {
+    let rounded_subtotal = with_loans_between("1041.00", false);
+    assert!(!matches!(rounded_subtotal, Outcome::Wrote(_)), "a heading passes for a row");
+}
+
 #[test]
 fn groups_of_json_that_every_sample_has_are_doubted_whether_their_titles_are_held_or_free() {
     let group = |title: &str, sum: &str| json!({"title": title, "items": [{"no": "a", "sum": sum}]});
