@@ -49,6 +49,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The search for far fewer bytes](fewer-bytes.md) | Rejected |
 | [Labels as MACs, and a release that opens only keys](labels-as-macs.md) | Current, and [model-reviewed](reviews/shorter-sessions.md) |
 | [Silent OT's encoder in place](encoder-in-place.md) | Current |
+| [Leaner arithmetic around silent OT](leaner-arithmetic.md) | Current |
 
 ## TLS
 

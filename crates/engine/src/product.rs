@@ -4,12 +4,13 @@
 //! byte by one byte, each a sum of a factor's bytes. A sum of the borrower's committed bits is a choice like any other,
 //! so the notary sends 648 bytes in place of 128 blocks.
 
+use std::marker::PhantomData;
 use std::ops::BitXor;
 use std::sync::LazyLock;
 
 use blindnotary_crypto::{Gf128, dot, widened};
 use blindnotary_mpc::{Error, Link};
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
 use crate::packing::widen;
 use crate::wires::{Secret, elements};
@@ -34,16 +35,18 @@ static WEIGHTS: LazyLock<Vec<Gf128>> = LazyLock::new(|| {
 });
 
 /// Room for each term's sum of what a factor has for each byte: `N` items.
-struct Terms<T: Copy, const N: usize>([Secret<T>; 2]);
+/// The room is made of blocks, so that it is aligned for callers who read the sums as blocks.
+struct Terms<T, const N: usize>([Secret<Gf128>; 2], PhantomData<T>);
 
-impl<T: Copy + Default + BitXor<Output = T>, const N: usize> Terms<T, N> {
+impl<T: Pod + BitXor<Output = T>, const N: usize> Terms<T, N> {
     fn new() -> Self {
-        Self([(); 2].map(|()| vec![T::default(); TERMS * N].into()))
+        let blocks = (TERMS * N * size_of::<T>()).div_ceil(size_of::<Gf128>());
+        Self([(); 2].map(|()| vec![Gf128::ZERO; blocks].into()), PhantomData)
     }
 
     /// The innermost level goes first, so that the levels with the most sums have the longest runs.
     fn of(&mut self, bytes: &[T]) -> &[T] {
-        let [even, odd] = &mut self.0;
+        let [even, odd] = self.0.each_mut().map(|room| &mut cast_slice_mut(room)[..TERMS * N]);
         widened(
             #[inline(always)]
             || {
