@@ -216,7 +216,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A window that opened on a link that was still full](link-window-reopens.md) | Current |
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
-| [The fleet at full size](fleet-at-full-size.md) | Current |
+| [The fleet at full size](fleet-at-full-size.md) | Replaced in part, by [fleet-side-by-side.md](fleet-side-by-side.md) |
 | [Tenants' shares of the whole fleet](fleet-wide-shares.md) | Current, and [model-reviewed](reviews/shares-archive-and-monitor.md) |
 | [The date rides on the append](date-on-the-append.md) | Current |
 | [A ceiling on downloads, from their total](link-ceiling.md) | Current |

@@ -240,6 +240,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A saved filter hid a debt from a list and its count](a-saved-filter-hid-a-debt.md)
 - [An amendment swapped titles that a text parted from their rows](titles-moved-behind-a-text.md)
 - [Edits were taken for titles by their place (partly open)](titles-were-guessed-by-place.md)
+- [A cast that needed alignment stopped every proof in WebAssembly](a-cast-broke-browsers.md)
 
 ## What else a page can be taken for
 
