@@ -83,7 +83,7 @@ The changes were timed by themselves on one machine: [silent OT](encoder-in-plac
 
 ## Wrong guesses
 
-The rehearsal counted 360 packets out for a proof where 217 full ones would do, and about 80 µs of the core for each packet. From that we expected a corked socket to win 8 to 10% of capacity. A fifth fewer packets won about 5%, since much of the tunnel's work follows the bytes.
+The rehearsal counted 360 packets out for a proof where 217 full ones would do, and about 80 µs of the core for each packet. From that we expected a corked socket to win 8 to 10% of capacity. With a fifth fewer packets, the tunnel and interrupts fell from 65 ms a proof to 58, which is 3%. Much of their work must follow the bytes.
 
 The rehearsal also showed one retry hint that kept borrowers away for 40 s while notaries were idle, which no simulation had. [That is mended](sharing-a-backlog.md).
 

@@ -240,7 +240,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A saved filter hid a debt from a list and its count](a-saved-filter-hid-a-debt.md)
 - [An amendment swapped titles that a text parted from their rows](titles-moved-behind-a-text.md)
 - [Edits were taken for titles by their place (partly open)](titles-were-guessed-by-place.md)
-- [A cast that needed alignment stopped every proof in WebAssembly](a-cast-broke-browsers.md)
 
 ## What else a page can be taken for
 
@@ -458,7 +457,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A skip could hide a debt, moved money counted twice, and shared texts were published](a-limit-skipped-what-could-be-a-debt.md)
 - [A draft counted every group of rows, though nothing inside them told them apart](groups-that-nothing-inside-tells-apart.md)
 - [Three gaps in the fixes of drafts, amendments and approvals](three-gaps-in-the-second-fixes.md)
-- [A stale gauge folded a test that fitted](a-stale-gauge-folds.md)
 
 ## Where a login is sent, and how often
 
@@ -620,6 +618,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [On a weak link, a template's pages missed their minute](weak-link-missed-the-minute.md)
 - [POSTs were still sent after a page had been refused](posts-sent-after-a-refused-page.md)
 - [The gate took a weak link for a fast one](gate-misses-a-weak-link.md)
+- [A stale gauge folded a test that fitted](a-stale-gauge-folds.md)
 
 ## The packages and the extension
 
@@ -653,6 +652,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The packages dropped a capture that lacked its attestation](packages-dropped-an-unattested-capture.md)
 - [A program that restarted forgot its lost sessions](packages-forgot-their-counts.md)
 - [A borrower was stuck with one account](a-borrower-was-stuck-with-one-account.md)
+- [A cast that needed alignment stopped proofs in WebAssembly](a-cast-broke-browsers.md)
 
 ## Admission and full links
 
