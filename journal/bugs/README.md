@@ -619,6 +619,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [POSTs were still sent after a page had been refused](posts-sent-after-a-refused-page.md)
 - [The gate took a weak link for a fast one](gate-misses-a-weak-link.md)
 - [A stale gauge folded a test that fitted](a-stale-gauge-folds.md)
+- [A POST was written to a connection that the bank had closed](post-written-to-a-closed-connection.md)
 
 ## The packages and the extension
 

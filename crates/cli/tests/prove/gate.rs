@@ -49,6 +49,29 @@ async fn a_sealed_post_is_held_while_its_notary_is_silent_and_goes_to_whichever_
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_is_kept_from_a_server_that_has_hung_up_and_goes_in_the_next_session() {
+    let stage = Stage::new(1, &[]);
+    for (method, hangs_up) in [("POST", true), ("GET", true), ("POST", false)] {
+        let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+        let watcher = puppet.clone();
+        // The first key exchange outlasts the bank. The clock then stands, so the second doesn't.
+        let budget = Budget::default().on_change(move |at_risk| {
+            watcher.change(|world| {
+                if hangs_up && at_risk > 0 && world.servers_patience.replace(Duration::ZERO).is_none() {
+                    world.now += Duration::from_millis(1);
+                }
+            })
+        });
+        let (request, before) = (stage.request().method(method).unwrap(), stage.bank.exchanges().len());
+        let proved = puppet.show(stage.prove_with(&client, request.budget(budget))).finish().await.unwrap();
+        stage.assert_shows_balance(&proved);
+        let setbacks = Vec::from_iter(proved.stats.setbacks.iter().map(Error::kind));
+        assert_eq!(setbacks, Vec::from_iter(hangs_up.then_some("hung_up")), "{method}");
+        assert_eq!(stage.bank.exchanges().len(), before + 1, "{method}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_notary_that_has_just_lost_the_log_costs_a_pin_nothing() {
     let mut stage = Stage::new(2, &[]);

@@ -50,8 +50,9 @@ impl Ending {
 /// A failure that leaves no page to prove.
 pub struct Breakdown {
     error: Error,
-    /// What had come by then, if the relay was lost or the caller's time was up, and the session may yet be excused.
-    excusable: Option<Box<Collector>>,
+    /// What had come by then, if the session goes on to its release. It does so if the server left before the request, and
+    /// if the relay was lost or the caller's time was up, and it may yet be excused.
+    heard: Option<Box<Collector>>,
 }
 
 impl<'a, P: Platform> Session<'a, P> {
@@ -64,23 +65,24 @@ impl<'a, P: Platform> Session<'a, P> {
         (exposure, in_flight): (&mut Exposure, &mut Option<InFlight<'a>>),
     ) -> Result<(Response<'a, P>, Ending), Breakdown> {
         let admitted = on_heap(|| self.admit_request(&mut keyed)).await.map(|leave| *in_flight = leave);
-        if let Err(error) = admitted.and_then(|()| keyed.expect_tickets(tickets)) {
+        if let Err(error) = admitted {
             let is_excusable = error.cause() == Kind::RelayLost || error.party() == Party::Local;
-            let excusable = (is_excusable && self.may_be_excused).then(|| keyed.collector.into());
-            return Err(Breakdown { error, excusable });
+            let goes_on = error.party() == Party::Server || (is_excusable && self.may_be_excused);
+            return Err(Breakdown { error, heard: goes_on.then(|| keyed.collector.into()) });
         }
+        keyed.collector.request_leaves(tickets);
         let response = on_heap(|| self.send_request(keyed, (sending, records), exposure)).await;
-        let mut response = response.map_err(|error| Breakdown { error, excusable: None })?;
+        let mut response = response.map_err(|error| Breakdown { error, heard: None })?;
         let received = on_heap(|| self.receive(&mut response, sending.expectation)).await;
         let has_begun = response.collector.data_len() > 0;
         let ending = match received {
             Ok(end) => Ending::Sound(end),
             Err(error) if error.party() == Party::Server && !has_begun => Ending::Unanswered(error),
             Err(error) if error.cause() == Kind::RelayLost && self.may_repeat() => {
-                return Err(Breakdown { error, excusable: Some(response.collector.into()) });
+                return Err(Breakdown { error, heard: Some(response.collector.into()) });
             }
             Err(error) if error.party() == Party::Relay && has_begun => Ending::RelayFailed(error),
-            Err(error) => return Err(Breakdown { error, excusable: None }),
+            Err(error) => return Err(Breakdown { error, heard: None }),
         };
         Ok((response, ending))
     }
@@ -88,12 +90,18 @@ impl<'a, P: Platform> Session<'a, P> {
     /// Ends a session that broke down, at no cost to the login if it can be excused.
     pub(super) async fn abandon(
         &self,
-        Breakdown { error, excusable }: Breakdown,
-        sent: borrower::Sent,
+        Breakdown { error, heard }: Breakdown,
+        (sent, has_waited): (borrower::Sent, bool),
         request: (&Sending<'_>, &SentRecords),
         exposure: Exposure,
     ) -> Error {
-        let Some(heard) = excusable else { return error };
+        let Some(heard) = heard else { return error };
+        if error.party() == Party::Server {
+            let (binding, ending) = ((self.order.binding)(), Ending::Unanswered(error.clone()));
+            // Whatever the server has said, it answers no request.
+            let released = on_heap(|| self.release(sent, &heard, &binding, (&ending, has_waited))).await;
+            return released.inspect(|_| self.admitted.notary.leave()).err().unwrap_or(error);
+        }
         match self.excuse(sent, request, &heard, &error).await {
             Ok(passed) => exposure.clear(passed),
             Err(graver) => return graver,

@@ -12,6 +12,7 @@
 //! | The proof's other sessions will fit its minute | Yes | |
 //! | The server is known to take this form of request | Yes | |
 //! | The count of lost sessions is stored | Yes | |
+//! | The server hasn't hung up | | Yes, before any request |
 //!
 //! A notary ends its set-up only once the log has confirmed the session's id.
 
@@ -27,7 +28,7 @@ use blindnotary_transport::{
 };
 use futures::FutureExt;
 
-use super::{Session, commitment::unanswered_marker, handshake::Keyed, ready};
+use super::{Session, commitment::unanswered_marker, handshake::Keyed};
 use crate::{
     context::{Context, keeping::InFlight},
     fleet::{Admitted, notary::Phase},
@@ -132,6 +133,9 @@ impl<'a, P: Platform> Session<'a, P> {
             }
             admitted.notary.while_server_waits(keyed.server.connected, on_heap(|| self.hold(keyed))).await?;
             self.check_not_in_vain()?;
+        }
+        keyed.check_awaited()?;
+        if !order.repeatable {
             order.minute.inspect(|(minute, request)| minute.spend(*request, context.platform.now()));
         }
         Ok(context.stopping.admit(order.repeatable).await)
@@ -142,13 +146,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let (notary, may_retry) = (&self.admitted.notary, self.may_be_excused || !self.is_last);
         notary.beside(Phase::HANDSHAKE, keyed.server.hear_relay(may_retry)).await?;
         while notary.until_fit(Phase::HANDSHAKE).await? {
-            // The server may have tired of waiting.
-            while let Some(bytes) = keyed.server.receive().now_or_never().transpose()? {
-                if bytes.is_empty() {
-                    return Err(ready::hung_up());
-                }
-                keyed.collector.read(bytes)?;
-            }
+            keyed.check_awaited()?;
             notary.beside(Phase::HANDSHAKE, keyed.server.hear_relay(may_retry)).await?;
         }
         Ok(())

@@ -9,11 +9,14 @@ use blindnotary_tls::{self as tls, Collector, record, request::BLANK_LINE, v12, 
 use blindnotary_transport::{
     Platform,
     platform::on_heap,
-    server::{Greeting, Server, Target, response::Response},
+    server::{
+        Greeting, Server, Target,
+        response::{Response, refusal_or_other},
+    },
 };
 use futures::FutureExt;
 
-use super::{Early, Sending, Session};
+use super::{Early, Sending, Session, ready};
 use crate::{
     context::Context,
     fleet::{Admitted, notary::Phase},
@@ -54,15 +57,19 @@ impl<P: Platform> Keyed<'_, P> {
         !self.held_back.is_empty()
     }
 
-    /// In TLS 1.3: takes what the server has sent ahead of the request, and has later tickets recognised by `lengths`.
-    pub(super) fn expect_tickets(&mut self, lengths: v13::TicketLengths) -> Result<(), Error> {
-        while matches!(self.collector.key_exchange(), tls::KeyExchange::Tls13(_))
-            && let Some(bytes @ [_, ..]) = self.server.receive().now_or_never().transpose()?
-        {
-            self.collector.read(bytes)?;
+    /// Takes what the server has sent ahead of the request, and fails if it has tired of waiting.
+    pub(super) fn check_awaited(&mut self) -> Result<(), Error> {
+        while let Some(bytes) = self.server.receive().now_or_never().transpose()? {
+            if bytes.is_empty() {
+                return Err(ready::hung_up());
+            }
+            self.collector.read(bytes).map_err(refusal_or_other)?;
         }
-        self.collector.request_leaves(lengths);
-        Ok(())
+        if self.collector.alerted() || self.collector.ends_like_alert() {
+            Err(ready::hung_up())
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -72,7 +72,10 @@ impl<'a, P: Platform> Session<'a, P> {
         let (response, ending) = match exchange.await {
             Ok(exchanged) => exchanged,
             Err(breakdown) => {
-                return Err(on_heap(|| self.abandon(breakdown, sent, (&sending, &records), exposure)).await);
+                return Err(on_heap(|| {
+                    self.abandon(breakdown, (sent, has_waited), (&sending, &records), exposure)
+                })
+                .await);
             }
         };
 

@@ -302,7 +302,7 @@ fn can_end(collector: &Collector, seen: Option<usize>) -> bool {
 }
 
 /// A server that won't answer Finished may have other keys than the session's. The release shows why.
-fn refusal_or_other(error: tls::Error) -> Error {
+pub fn refusal_or_other(error: tls::Error) -> Error {
     if !matches!(error, tls::Error::Alert(_) | tls::Error::Closed) {
         return error.into();
     }
