@@ -4,6 +4,8 @@
 
 Links are Mbit/s up and down, then the round trip in ms. The *weak link* is the mix's worst: 1.5/6/120 on the kernel's TCP, with 1% loss, 40 ms of jitter and a pause of 0.9 s in every 5. All figures are from `quick` builds on four cores of a busy machine.
 
+Only a request that can be repeated still does this, if it has no template and a session to spare. [Others lost proofs by it](bugs/shown-patience-lost-proofs.md).
+
 ## The problem
 
 The mix's two slowest borrowers send 8 KB over the weak link. It carries 0.594 MB a second, so their 14.9 MB take 25.1 s. We traced one with `ss`, and one of the new build frame by frame. Neither had a second session, and only the first had a spare, for 0.3 MB.

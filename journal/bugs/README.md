@@ -620,6 +620,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The gate took a weak link for a fast one](gate-misses-a-weak-link.md)
 - [A stale gauge folded a test that fitted](a-stale-gauge-folds.md)
 - [A POST was written to a connection that the bank had closed](post-written-to-a-closed-connection.md)
+- [Relying on a bank's patience lost proofs](shown-patience-lost-proofs.md)
 
 ## The packages and the extension
 

@@ -3,9 +3,10 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use blindnotary_client::{Budget, Request};
 use blindnotary_tls::record::CHANGE_CIPHER_SPEC;
 
-use crate::rig::Stage;
+use crate::rig::{Stage, until};
 use crate::tap::{Fate, tap};
 
 /// The least that a server is known to allow a handshake.
@@ -99,6 +100,49 @@ async fn a_server_that_has_been_seen_to_wait_is_dialled_sooner_and_gets_its_fini
     assert!(hellos == 2 && whole[0] < folded - folded / 50, "{whole:?} bytes against {folded}");
     let [has_shown, wait] = [last_dial, whole[0] - last_dial].map(|bytes| byte_time * bytes as u32);
     assert!(was_held_back && (SERVERS_PATIENCE..has_shown).contains(&wait), "the bank waited {wait:?}");
+}
+
+/// Proves a long `request` of a login that has `lost` sessions, at a bank that allows 21 s. The link halves at the key exchange.
+async fn prove_on_a_halving_link(stage: &Stage, request: Request, lost: u32) {
+    let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", |world| world.lines[0].held = true);
+    puppet.change(|world| world.notary_dials = Some(1));
+    let (watcher, byte_time) = (puppet.clone(), Duration::from_nanos(4500));
+    let budget = Budget::resume(lost).on_change(move |at_risk| {
+        if at_risk > lost {
+            watcher.change(|world| world.byte_time = 2 * byte_time);
+        }
+    });
+    let request = request.header("X-Padding", "x".repeat(4000)).unwrap().budget(budget.clone());
+    let mut show = puppet.show(stage.prove_with(&client, request));
+    show.until("the bank's answers", |world| world.has("handshake") && world.answers == world.server_dials)
+        .await;
+    puppet.change(|world| {
+        (world.lines[0].held, world.byte_time) = (false, byte_time);
+        world.servers_patience = Some(Duration::from_secs(21));
+    });
+    tokio::select! {
+        proved = show.finish() => stage.assert_shows_balance(&proved.unwrap()),
+        () = until("the proof", async || budget.spent() > lost) => panic!("the login lost a session"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_does_not_rely_on_the_patience_that_a_server_has_shown() {
+    let stage = Stage::new(1, &[]);
+    prove_on_a_halving_link(&stage, stage.request().body("a=1"), 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_logins_last_session_does_not_rely_on_the_patience_that_a_server_has_shown() {
+    let stage = Stage::new(1, &[]);
+    prove_on_a_halving_link(&stage, stage.request(), Budget::LIMIT - 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the login lost a session")]
+async fn known_issue_a_link_that_halves_costs_a_session_that_relied_on_the_servers_patience() {
+    let stage = Stage::new(1, &[]);
+    prove_on_a_halving_link(&stage, stage.request(), 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

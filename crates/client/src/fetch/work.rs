@@ -88,6 +88,7 @@ impl<'a, P: Platform> Held<'a, P> {
                         target: goal.target(context),
                         early: None,
                         extent: blindnotary_session::Extent::Later,
+                        tries_patience: false,
                     };
                     let ready = on_heap(|| handshake.make_ready(*prepared, permit)).await?;
                     ready.map(|ready| Start::Ready(ready.into()))

@@ -46,7 +46,8 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         let (sequel, prepared) = match dialling {
             Dialling::AfterSetUp(prepared) => (Sequel::Dial, *prepared),
             Dialling::BesideSetUp(begun) => {
-                admitted.beside_set_up(context, *begun, self.dial(&point, terms, is_ahead)).await?
+                let greeting = self.dial(&point, terms, is_ahead);
+                admitted.beside_set_up(context, *begun, greeting, self.tries_patience).await?
             }
         };
         let waits_long = matches!(sequel, Sequel::DialPatient);

@@ -30,6 +30,8 @@ pub struct Handshake<'a, 'b, P: Platform> {
     pub target: Target<'b>,
     pub early: Option<&'b Early<P>>,
     pub extent: Extent,
+    /// Whether the server may be kept waiting for longer than some allow, once it has [shown](super::patience) that it waits.
+    pub tries_patience: bool,
 }
 
 /// A session whose server has answered its hello.

@@ -72,6 +72,9 @@ impl<'a, P: Platform> Session<'a, P> {
             target: order.target(context),
             early: Some(self.early),
             extent: Extent::Later,
+            // A link that slows down would cost this session, so the proof must do as well with a later one. A template's
+            // pages have only their minute.
+            tries_patience: order.repeatable && !self.is_last && order.minute.is_none(),
         };
         let Some((mut greeted, sending)) = on_heap(|| self.greet_in_time(&handshake, start)).await? else {
             return Ok(None);

@@ -213,13 +213,14 @@ impl<P: Platform> Admitted<P> {
         Ok(Dialling::BesideSetUp(self.begin_set_up(context, proposal).await?.into()))
     }
 
-    /// Finishes the set-up while the server is greeted. If the link proves slow, this downloads what it must, and then
-    /// hangs up on the server.
+    /// Finishes the set-up while the server is greeted. If the link proves slow, this hangs up on the server, and
+    /// downloads what it must. If it `tries_patience`, it hangs up only afterwards.
     pub(super) async fn beside_set_up<'a>(
         &self,
         context: &Context<P>,
         begun: Begun,
         greeting: impl Future<Output = Result<Answered<'a, P>, Error>>,
+        tries_patience: bool,
     ) -> Result<(Sequel<'a, P>, borrower::Prepared), Error> {
         let mut set_up = pin!(maybe_done(self.finish_set_up(context, begun)));
         let mut greeting = Box::pin(maybe_done(greeting));
@@ -241,7 +242,8 @@ impl<P: Platform> Admitted<P> {
         if let Some(said) = said {
             return Ok((Sequel::Greeted(said.into()), prepared));
         }
-        let patience = patience::try_out(async move { Some(output(greeting.as_mut()).await.ok()?.ok()?.0) });
+        let greeting = tries_patience.then_some(greeting);
+        let patience = patience::try_out(async move { Some(output(greeting?.as_mut()).await.ok()?.ok()?.0) });
         on_heap(|| self.download_ahead(context, prepared, gauge, patience)).await
     }
 }
