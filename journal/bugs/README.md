@@ -621,6 +621,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A stale gauge folded a test that fitted](a-stale-gauge-folds.md)
 - [A POST was written to a connection that the bank had closed](post-written-to-a-closed-connection.md)
 - [Relying on a bank's patience lost proofs](shown-patience-lost-proofs.md)
+- [The trial of a bank's patience could outlast its 20 s](trial-was-not-watched.md)
 
 ## The packages and the extension
 

@@ -11,6 +11,12 @@ use crate::tap::{Fate, tap};
 
 /// The least that a server is known to allow a handshake.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(10);
+/// The longest that a server is left waiting after a hello, to see whether it hangs up.
+const LONGEST_TRIAL: Duration = Duration::from_secs(20);
+/// The bytes of the set-up's steps, before whose end the client doesn't look at that connection.
+const STEPS: usize = 2_000_000;
+/// From then on it looks after each frame. This is room for two.
+const FRAMES: usize = 128 << 10;
 
 /// What the bank saw. The counts of bytes are of those that had come from the notary by then.
 struct Seen {
@@ -42,10 +48,17 @@ async fn prove(stage: &Stage, byte_time: Duration, patience: Duration) -> Seen {
     // To the survey's hello, and to the session's. Once the clock runs, a bank on a busy machine would seem to take seconds.
     show.until("the bank's answers", |world| world.has("handshake") && world.answers >= 2).await;
     puppet.change(|world| {
-        world.lines[0].held = false;
         world.byte_time = byte_time;
         world.servers_patience = Some(patience);
     });
+    if !byte_time.is_zero() {
+        // The link stops where the first connection must have ended, so how far the client reads ahead doesn't matter.
+        let trial = patience.min(LONGEST_TRIAL).div_duration_f64(byte_time) as usize;
+        let limit = Some(STEPS.max(trial + FRAMES));
+        puppet.change(|world| (world.lines[0].held, world.lines[0].allowance) = (false, limit));
+        show.until("the first connection's end", |world| world.hung_up.len() >= 2).await;
+    }
+    puppet.change(|world| (world.lines[0].held, world.lines[0].allowance) = (false, None));
     let proved = show.finish().await.unwrap();
     stage.assert_shows_balance(&proved);
     assert_eq!(proved.stats.attempts, 1);
@@ -71,6 +84,7 @@ async fn prove_slowly(stage: &Stage, byte_time: Duration) -> (f64, usize) {
     let Seen { hellos, last_dial, whole, only_hellos, .. } = prove(stage, byte_time, SERVERS_PATIENCE).await;
     assert_eq!((hellos, whole.len(), only_hellos.len()), (2, 1, 2));
     assert!(only_hellos.iter().all(|&read| read <= last_dial), "{only_hellos:?} of {whole:?}");
+    assert!(only_hellos[0].max(STEPS) < whole[0] / 3, "{only_hellos:?} of {whole:?}");
     let wait = byte_time * (whole[0] - last_dial) as u32;
     assert!(wait < SERVERS_PATIENCE, "the bank waited {wait:?}");
     (last_dial as f64 / whole[0] as f64, whole[0])

@@ -3,6 +3,7 @@
 use std::{
     future::{pending, poll_fn},
     pin::pin,
+    task::Poll,
     time::Duration,
 };
 
@@ -10,7 +11,7 @@ use blindnotary_decisions::Error;
 use blindnotary_session::{Plan, borrower};
 use blindnotary_transport::{
     Platform,
-    platform::{on_heap, output, race},
+    platform::{along_with, on_heap, output, race},
     server::{Greeting, Said, Server},
 };
 use futures::future::maybe_done;
@@ -178,8 +179,14 @@ impl<P: Platform> Admitted<P> {
             return Ok((Sequel::Dial, prepared));
         }
         let notary = &self.notary;
+        // That can take megabytes, and so outlast the trial.
+        let looks = poll_fn(|_| {
+            patience();
+            Poll::<()>::Pending
+        });
         let mut prepared =
-            self.gauged(context, &mut gauge, prepared.hasten(&mut notary.link.clone())).await?;
+            along_with(self.gauged(context, &mut gauge, prepared.hasten(&mut notary.link.clone())), looks)
+                .await?;
         let (mut is_patient, mut must_fold) = (false, false);
         let is_enough = |gauge: &Gauge, prepared: &mut borrower::Prepared| {
             let (plan, shown) = (prepared.plan(), patience());
