@@ -27,6 +27,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | If all notaries drain at once, as after a restore, one slow borrower can keep its notary away for 40 s. The backlog then costs newcomers up to 9 s. No test | Start each notary as soon as it has exited | [More](../promises-checked-0.6.0.md#the-failures) |
 | A notary whose `bandwidth_mbit` is far too high admits a whole burst, so others wait up to 32 s and a bank up to 28 s. The fault `full-links` has that setting, and can end in `BROKEN` | Set it to what the link really sends | [More](../promises-checked-0.6.0.md#the-failures) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |
+| At a bank that allows an address one connection, a template of three or more sessions often fails, even after it has sent POSTs | Use a template of one session | [More](own-sessions-shut-each-other-out.md) |
+| At a TLS 1.3 bank that allows an address two connections, about one survey in eight settles on AES-256 though the bank has AES-128. On 3 Mbit/s, two requests then take 105 MB and 5 minutes, in place of 29 MB and 83 s, and can lose two sessions. No test | Name the mode in the template, as `tls` | [More](survey-settles-on-aes-256.md) |
 
 ### The log
 

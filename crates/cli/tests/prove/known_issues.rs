@@ -1,6 +1,6 @@
 //! Proofs that are known to be lost or late. Each test fails on its last line.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use blindnotary_client::Budget;
 use serde_json::json;
@@ -142,4 +142,22 @@ async fn known_issue_a_login_that_ends_as_its_prepared_session_is_evicted_is_not
     puppet.change(|world| world.lines[0].held = false);
     show.until("its end", |world| world.lines[0].dropped).await;
     assert_eq!(budget.spent(), 0, "the login was spent");
+}
+
+#[test]
+#[should_panic(expected = "its sessions shut each other out")]
+fn known_issue_a_template_of_several_sessions_fails_at_a_bank_that_allows_one_connection() {
+    let scene = Scene::new();
+    let once = |number| scene.request(&format!("/page/{number}"), json!({"repeatable": false}));
+    let mut requests = Vec::from_iter((0..4).map(once));
+    requests[1..].iter_mut().for_each(|request| request["json"]["name"] = "{value}".into());
+    scene.write(requests.into(), json!({}), json!({}));
+    scene.site.allows_one_connection.store(true, Relaxed);
+    scene.site.serve(|_| {
+        std::thread::sleep(Duration::from_secs(3));
+        Some((200, page().to_string()))
+    });
+    let allowed = Vec::from_iter((1..4).map(|number| format!("--allow=GET harbor.test/page/{number}")));
+    let ran = scene.prove("/page/0", &Vec::from_iter(allowed.iter().map(String::as_str)));
+    assert_eq!(ran.code, 0, "its sessions shut each other out: {}", ran.stdout);
 }

@@ -58,6 +58,8 @@ pub struct Site {
     pub answers_heads: Arc<AtomicBool>,
     /// Whether it answers only one request on each connection.
     pub closes_each: Arc<AtomicBool>,
+    /// Whether it closes a new connection while another is open.
+    pub allows_one_connection: Arc<AtomicBool>,
     visits: Arc<Mutex<Vec<Visit>>>,
     /// How many connections came after the prover had made a request.
     pub later_connections: Arc<AtomicUsize>,
@@ -91,19 +93,26 @@ impl Site {
             stalls_once: Arc::default(),
             answers_heads: Arc::default(),
             closes_each: Arc::default(),
+            allows_one_connection: Arc::default(),
             visits: Arc::default(),
             later_connections: Arc::default(),
         };
         let serving = site.clone();
         thread::spawn(move || {
+            let mut latest = None::<thread::JoinHandle<_>>;
             for socket in listener.incoming() {
+                if serving.allows_one_connection.load(Relaxed)
+                    && latest.as_ref().is_some_and(|it| !it.is_finished())
+                {
+                    continue;
+                }
                 if !serving.provers_requests().is_empty() {
                     serving.later_connections.fetch_add(1, Relaxed);
                 }
                 let stream =
                     StreamOwned::new(ServerConnection::new(config.clone()).unwrap(), socket.unwrap());
                 let site = serving.clone();
-                thread::spawn(move || site.converse(stream));
+                latest = Some(thread::spawn(move || site.converse(stream)));
             }
         });
         site
