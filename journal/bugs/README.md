@@ -62,6 +62,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A holder of many tickets, or of one without a `jti`, who saves up places and shows them from many addresses, keeps that tenant's other borrowers out | Give each borrower one ticket, with a `jti` | |
 | A fleet [under load](../../docs/performance.md#load) misses [its targets](../targets-0.5.0.md#a-fleet) for waits, goodput and capacity | Add notaries | [More](waits-near-capacity.md) |
 | When the leader's region is lost, the log can pause for just over 2 s, and a borrower elsewhere can wait just over 5 s | Leave spare notaries in each region | [More](lost-region-over-five-seconds.md) |
+| At 80% load, a region that is silent for 8 s can cost a borrower over 10 s. In the simulator 9 of the seeds 1 to 80 do that, with waits of up to 12.6 s. The test that says otherwise passes only by its seeds, and seed 35 is an expected failure | Leave spare notaries in each region | |
 | On real machines, a flood of three times the capacity failed small tenants' borrowers too, and at 80% load 4 to 5% went to another region. From cold, a notary that dies just before its challenge costs the login a session | Add notaries | [More](left-open-in-admission-and-failover.md) |
 | Tenants take turns, so the largest bears all but the first 4 s of an overload | Add notaries | [More](../sharing-a-backlog.md) |
 | In an upgrade that changes the protocol, old and new notaries can't take each other's overflow | Leave spare room in both pools | [More](old-pool-cannot-overflow.md) |

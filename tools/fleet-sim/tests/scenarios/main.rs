@@ -162,6 +162,16 @@ fn near_capacity_a_region_that_is_silent_for_eight_seconds_costs_nobody_over_ten
 }
 
 #[test]
+#[should_panic(expected = "waited over 10 s")]
+fn known_issue_near_capacity_a_region_that_is_silent_for_eight_seconds_can_cost_over_ten() {
+    // About one seed in nine does this.
+    let report = run(&format!("{THREE_REGIONS} --rate 52 --lose b --silent-for 8s --duration 60s --seed 35"));
+    let all = report.of(|_| true);
+    assert_eq!(all.failed, 0.0, "{report}");
+    assert!(all.longest <= 10.0, "a borrower waited over 10 s\n{report}");
+}
+
+#[test]
 #[should_panic(expected = "waited over 5 s")]
 fn known_issue_another_region_takes_over_five_seconds_at_any_load() {
     let report = run(&format!("{THREE_REGIONS} --rate 6 --lose c --duration 40s"));
