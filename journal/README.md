@@ -182,6 +182,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [npm's proofs are made in workers](npm-workers.md) | Current |
 | [One gate before the steps that can't be undone](one-gate.md) | Current |
 | [Asking a bank how long it waits](patient-banks.md) | Current |
+| [A bank that is farther than the notary](far-banks.md) | Current |
 | [What slow start costs a far borrower](slow-start.md) | Current |
 
 ## Notaries
@@ -222,6 +223,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A ceiling on downloads, from their total](link-ceiling.md) | Current |
 | [The sessions that a lost region takes with it](a-lost-regions-sessions.md) | Current |
 | [Two builds at full size, on the same machines](fleet-side-by-side.md) | Current |
+| [A notary's time outside the arithmetic](around-the-arithmetic.md) | Current |
 
 ## The log
 

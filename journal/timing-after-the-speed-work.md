@@ -8,7 +8,7 @@ Release builds ran in turn, three times each and with no warm-up round, on a qui
 
 | Target, and the aim beyond it | Measured on 1ebc81fb | |
 |---|---|---|
-| A saturated notary takes 0.8 of 0.6.0's time, or 0.65 | 0.83 in the calm round. An earlier build, f7ade103, gave 0.79 | **Missed** narrowly, though f7ade103 met it. The aim was **missed** |
+| A saturated notary takes 0.8 of 0.6.0's time, or 0.65 | 0.83 in the calm round. Calm series gave 0.79 on f7ade103, and 0.81 on e935f749 | **Missed** narrowly on the last build. The aim was **missed** |
 | A lost region's p99 is 5.0 s, or 4.5 | 6.26 to 7.16 s | **Missed** |
 | `6k-far` takes 5.3 s, or 4.5 | 6.24 to 6.62 s | **Missed** |
 | The phones' p99 is 29 s, or 25 | 30.4 to 33.2 s | **Missed** |
@@ -82,19 +82,24 @@ python3 tools/bench/notary_cpu.py target/release --saturate 18 --rounds 1
 | Its proofs a second | 9.23, 6.52, 7.40 | 11.13, 9.62, 12.17 | 1.206 | 1.504 |
 
 - `regions`, the slowest of 36 proofs, is slower by both ratios, and was slower after the bug fixes already. Its median is not.
-- `far-bank-tls12` was slower in every round, by 0.02 to 0.07 s. We didn't look for the cause.
+- `far-bank-tls12` was slower in every round, by 0.02 to 0.07 s. That is the price of [waiting for the bank's mode](far-banks.md).
 - `narrow-tcp` is a single proof, and 0.6.0's own runs span 13.65 to 14.92 s, which is more than the difference.
 - The cases that are slower only by their medians were level in the calm round. These runs can't tell the newer code from the busier host.
-- **The saturated notary's ratio of medians, 0.65, is the host's doing.** 0.6.0's seven other runs on this page took 105.8 to 112.6 ms. Against their median of 109.5, the three runs of 1ebc81fb are 0.82, 0.93 and 0.74. Its notary took 414, 494 and 470 MiB.
+- **The saturated notary's ratio of medians, 0.65, is the host's doing.** 0.6.0's seven earlier calm runs took 105.8 to 112.6 ms. Against their median of 109.5, the three runs of 1ebc81fb are 0.82, 0.93 and 0.74. Its notary took 414, 494 and 470 MiB.
 
-An earlier series timed only the saturated notary:
+Two more series timed only the saturated notary. The host withheld under 1 s in each run.
 
 | | 0.6.0 | f7ade103 | Medians |
 |---|--:|--:|--:|
 | ms a proof | 109.3, 109.5, 111.8 | 87.3, 83.2, 86.0 | 0.785 |
 | Proofs a second | 9.74, 9.22, 8.93 | 11.38, 12.17, 11.48 | 1.245 |
 
-1ebc81fb predates [a fix to the engine's sums](bugs/a-cast-broke-browsers.md), and no build with that fix was timed here.
+| | 0.6.0 | e935f749 | Medians |
+|---|--:|--:|--:|
+| ms a proof | 107.3, 107.9, 112.4, 120.0 | 85.6, 89.6, 93.5, 88.4 | 0.808 |
+| Proofs a second | 9.18, 9.36, 9.00, 8.32 | 11.59, 11.05, 10.42, 11.26 | 1.227 |
+
+The two series differ by less than their runs do. Only e935f749 has [a fix to the engine's sums](bugs/a-cast-broke-browsers.md), and the later fixes to slow links.
 
 ## What the bug fixes cost
 
