@@ -1008,3 +1008,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The test of a full listener failed by chance](idle-connection-dated-late.md)
 - [A Kotlin test stopped a flow before its session was seen](kotlin-test-raced-its-session.md)
 - [A fault test excused a lost POST whichever relay had carried it](strikes-excused-the-wrong-relay.md)
+- [Two tests failed in one of three runs after the speed work](two-tests-after-the-speed-work.md)

@@ -78,7 +78,8 @@ fn regions_are_reported_apart_and_the_log_is_a_round_trip_away() {
         [100.0, 0.0, 0.0].map(Some),
         "{report}"
     );
-    assert!(a["wait"]["p50"].as_f64().unwrap() > 2.0 * 0.2, "{report}");
+    // Each of two appends takes one round trip, and on this clock nothing else need take any time.
+    assert!(a["wait"]["p50"].as_f64().unwrap() >= 2.0 * 0.2, "{report}");
     assert!(c["wait"]["p50"].as_f64().unwrap() > 10.0 * 0.2, "{report}");
 }
 
