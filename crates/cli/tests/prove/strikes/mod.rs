@@ -231,16 +231,10 @@ fn strike_each_step(borrower: Borrower, fault: Fault) {
     let (messages, _) = trial.run(None);
     let third = (messages / 3).max(1);
     let before = (0..3).map(|part| Step::Before(1 + part * third + rng.next_u32() as usize % third));
-    let mut unreached =
+    let steps =
         Vec::from_iter(before.chain([Step::Before(messages), Step::AtBank, Step::After(1), Step::After(2)]));
-    let (steps, mut struck) = (unreached.len(), 0);
-    // On a busy machine the other notary may serve, so that a step isn't reached. Every run is judged all the same.
-    for _ in 0..3 {
-        if struck <= 1 {
-            unreached.retain(|&step| !trial.run(Some((fault, step))).1);
-            struck = steps - unreached.len();
-        }
-    }
+    let struck = steps.iter().filter(|&&step| trial.run(Some((fault, step))).1).count();
+    // On a busy machine a spare may take over before a step is reached.
     assert!(struck > 1, "only {struck} runs were struck");
 }
 
