@@ -4,10 +4,10 @@
 
 use std::sync::OnceLock;
 
-use aes_gcm::aead::{Aead, Payload};
-use aes_gcm::{Aes128Gcm, KeyInit};
+use aes_gcm::aead::{self, Aead, Payload};
+use aes_gcm::{Aes128Gcm, Aes256Gcm, KeyInit};
 use hmac::{Hmac, Mac};
-use sha2::Sha256;
+use sha2::{Sha256, Sha384};
 
 const HEADER_LEN: usize = 5;
 const MAX_INNER_LEN: usize = 16385;
@@ -28,7 +28,7 @@ impl rustls::KeyLog for SecretLog {
     }
 }
 
-/// A traffic secret of TLS_AES_128_GCM_SHA256, and the next sequence number under it.
+/// A traffic secret, and the next sequence number under it.
 #[derive(Clone, PartialEq)]
 struct Traffic {
     secret: Vec<u8>,
@@ -36,20 +36,54 @@ struct Traffic {
 }
 
 impl Traffic {
-    fn expand(&self, label: &str, len: u8) -> Vec<u8> {
-        let info = [&[0, len, 6 + label.len() as u8], &b"tls13 "[..], label.as_bytes(), &[0, 1]].concat();
-        let mac = Hmac::<Sha256>::new_from_slice(&self.secret).expect("HMAC takes any key");
-        mac.chain_update(info).finalize().into_bytes()[..len.into()].to_vec()
+    /// Whether the suite is TLS_AES_256_GCM_SHA384. Otherwise it is TLS_AES_128_GCM_SHA256.
+    fn is_aes256(&self) -> bool {
+        self.secret.len() == 48
     }
 
-    /// The cipher and the nonce of the next record.
-    fn advance(&mut self) -> (Aes128Gcm, [u8; 12]) {
+    fn expand(&self, label: &str, len: u8) -> Vec<u8> {
+        fn mac<M: Mac + hmac::KeyInit>(key: &[u8], info: &[u8]) -> Vec<u8> {
+            M::new_from_slice(key)
+                .expect("HMAC takes any key")
+                .chain_update(info)
+                .finalize()
+                .into_bytes()
+                .to_vec()
+        }
+        let info = [&[0, len, 6 + label.len() as u8], &b"tls13 "[..], label.as_bytes(), &[0, 1]].concat();
+        let mac = if self.is_aes256() { mac::<Hmac<Sha384>> } else { mac::<Hmac<Sha256>> };
+        mac(&self.secret, &info)[..len.into()].to_vec()
+    }
+
+    /// Seals or opens the next record.
+    fn advance(&mut self, way: Way, payload: Payload) -> aead::Result<Vec<u8>> {
+        fn apply<C: Aead + KeyInit>(
+            key: &[u8],
+            nonce: &[u8],
+            way: Way,
+            payload: Payload,
+        ) -> aead::Result<Vec<u8>> {
+            let cipher = C::new_from_slice(key).expect("the key has the cipher's length");
+            let nonce = nonce.try_into().expect("the nonce has 12 bytes");
+            match way {
+                Way::Seal => cipher.encrypt(nonce, payload),
+                Way::Open => cipher.decrypt(nonce, payload),
+            }
+        }
         let iv = self.expand("iv", 12);
         let seq = u128::from(self.seq).to_be_bytes();
         self.seq += 1;
-        let cipher = Aes128Gcm::new_from_slice(&self.expand("key", 16)).expect("the key has 16 bytes");
-        (cipher, std::array::from_fn(|i| iv[i] ^ seq[4 + i]))
+        let nonce: [u8; 12] = std::array::from_fn(|i| iv[i] ^ seq[4 + i]);
+        match self.is_aes256() {
+            true => apply::<Aes256Gcm>(&self.expand("key", 32), &nonce, way, payload),
+            false => apply::<Aes128Gcm>(&self.expand("key", 16), &nonce, way, payload),
+        }
     }
+}
+
+enum Way {
+    Seal,
+    Open,
 }
 
 pub(crate) struct Resealer {
@@ -76,11 +110,9 @@ impl Resealer {
                 out.extend(record);
                 continue;
             }
-            let (cipher, nonce) = self.from_rustls.advance();
             let (aad, msg) = record.split_at(HEADER_LEN);
-            out.extend(
-                self.seal(cipher.decrypt(&nonce.into(), Payload { msg, aad }).expect("rustls sealed it")),
-            );
+            let inner = self.from_rustls.advance(Way::Open, Payload { msg, aad }).expect("rustls sealed it");
+            out.extend(self.seal(inner));
         }
         out
     }
@@ -104,16 +136,18 @@ impl Resealer {
 
     pub fn update_key(&mut self) -> Vec<u8> {
         let record = self.seal(vec![24, 0, 0, 1, 0, HANDSHAKE]);
-        self.to_client = Traffic { secret: self.to_client.expand("traffic upd", 32), seq: 0 };
+        self.to_client = Traffic {
+            secret: self.to_client.expand("traffic upd", self.to_client.secret.len() as u8),
+            seq: 0,
+        };
         record
     }
 
     fn seal(&mut self, mut inner: Vec<u8>) -> Vec<u8> {
         inner.resize(MAX_INNER_LEN.min(inner.len() + self.padding), 0);
         let aad = [[23, 3, 3].as_slice(), &(inner.len() as u16 + 16).to_be_bytes()].concat();
-        let (cipher, nonce) = self.to_client.advance();
         let sealed =
-            cipher.encrypt(&nonce.into(), Payload { msg: &inner, aad: &aad }).expect("a record is short");
+            self.to_client.advance(Way::Seal, Payload { msg: &inner, aad: &aad }).expect("a record is short");
         [aad, sealed].concat()
     }
 }

@@ -94,6 +94,16 @@ fn tickets_at_any_moment_and_padding_stay_out_of_the_page() {
 }
 
 #[test]
+fn tickets_and_early_data_work_in_aes_256_too() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank(
+        "--key p256 --only tls13,aes256 --early-tickets 1 --early-hints --tickets --padding 300",
+    );
+    assert_eq!(stage.assert_proves("/api/accounts?tickets=3&pause_ms=1", &[]), 1);
+    assert!(stage.proof_holds("103 Early Hints") && !stage.proof_holds("harbor-ticket"));
+}
+
+#[test]
 fn data_before_the_clients_finished_is_part_of_the_response() {
     let stage = tls13_stage("--early-tickets 1 --early-hints --tickets");
     assert_eq!(stage.assert_proves("/api/accounts", &[]), 1);
