@@ -9,7 +9,7 @@ use testbed::clock;
 #[tokio::test]
 async fn the_clock_moves_only_while_all_are_asleep() {
     if !clock::simulate() {
-        return eprintln!("skipped: this needs Linux and cargo-nextest");
+        return eprintln!("skipped: this needs Linux");
     }
     let start = clock::now();
     clock::sleep(Duration::from_millis(100)).await;

@@ -2,7 +2,7 @@
 //! is asleep. So computing, syncing a disk and waiting for a core take no time, and a timer fires only where it would
 //! on a very fast machine. It runs ahead of real time only by a [`leap`].
 //!
-//! It needs Linux with glibc, and a process for each test, as cargo-nextest gives. Elsewhere this clock is the real one.
+//! It needs Linux with glibc. Elsewhere this clock is the real one.
 
 use std::os::fd::AsRawFd;
 use std::process::{self, Command};
@@ -21,9 +21,14 @@ const LIBRARY: Option<&str> = option_env!("CLOCK_LIBRARY");
 static FILE: OnceLock<File> = OnceLock::new();
 
 /// Simulates the clock for the rest of this test, and tells whether it can. Call it before starting a cluster.
+///
+/// # Panics
+///
+/// Unless the test has a process to itself, as cargo-nextest gives. On the real clock some tests couldn't fail.
 pub fn simulate() -> bool {
     let is_alone = env::var("NEXTEST_EXECUTION_MODE").is_ok_and(|mode| mode == "process-per-test");
-    if is_alone && LIBRARY.is_some() && procfs::lists_children() {
+    if LIBRARY.is_some() && procfs::lists_children() {
+        assert!(is_alone, "this test needs a process to itself: run it with `cargo nextest run`");
         FILE.get_or_init(start);
     }
     FILE.get().is_some()
