@@ -33,6 +33,8 @@ const MESSAGE: usize = 70;
 /// Longer than a notary used to wait for the log.
 const OUTAGE: Duration = Duration::from_secs(12);
 const DEADLINE: Duration = Duration::from_secs(6);
+/// A native borrower's first message begins TLS, and its second asks the notary that it has chosen.
+const HELLO: Step = Step::Before(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -72,12 +74,15 @@ struct Course {
     /// The relay that the borrower last sent a message to before the bank had the request, and that so carried it.
     carrier: Option<&'static str>,
     cut: Option<&'static str>,
+    /// Whether the second notary may be heard. A package dials both at once, and takes the one that answers first.
+    is_second_open: bool,
 }
 
 type Shared = Arc<Mutex<Course>>;
 
 fn reach(course: &Shared, step: Step) {
     let due = course.lock().unwrap().due.take_if(|(due, _)| *due == step);
+    course.lock().unwrap().is_second_open |= due.is_some() || step == HELLO;
     let (resume, resumed) = mpsc::channel();
     if due.is_some_and(|(_, arrival)| arrival.send(resume).is_ok()) {
         _ = resumed.recv();
@@ -103,7 +108,8 @@ impl Trial {
         Self { site: Site::start_at(&stage, port), stage, borrower, crowd: Vec::new() }
     }
 
-    /// The first notary and both relays are reached through taps, which follow the `course`.
+    /// Every node is reached through a tap that follows the `course`. The second notary is silent until the first has been
+    /// asked, or the fault is due.
     fn ways(&self, course: &Shared) -> Ways {
         let through = |node: &'static str| {
             let course = course.clone();
@@ -129,11 +135,14 @@ impl Trial {
                 if locked.cut == Some(node) { Fate::Lose } else { Fate::Pass }
             })
         };
-        let address = |node| self.stage.cluster.node(node).addr.to_string();
-        Ways {
-            notaries: [through(NOTARY), address("notary-1")],
-            relays: [through(RELAY), through("relay-1")],
-        }
+        let held = course.clone();
+        let second = tap(self.stage.cluster.node("notary-1").addr, move |_| {
+            while !held.lock().unwrap().is_second_open {
+                thread::sleep(Duration::from_millis(1));
+            }
+            Fate::Pass
+        });
+        Ways { notaries: [through(NOTARY), second], relays: [through(RELAY), through("relay-1")] }
     }
 
     /// Runs one POST, and checks its ending. Returns how many messages came before its request, and whether it was struck.
@@ -229,6 +238,7 @@ fn strike_each_step(borrower: Borrower, fault: Fault) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut trial = Trial::new(borrower, fault);
     let (messages, _) = trial.run(None);
+    assert!(messages > 1, "the first notary wasn't asked");
     let third = (messages / 3).max(1);
     let before = (0..3).map(|part| Step::Before(1 + part * third + rng.next_u32() as usize % third));
     let steps =
