@@ -1009,3 +1009,5 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A Kotlin test stopped a flow before its session was seen](kotlin-test-raced-its-session.md)
 - [A fault test excused a lost POST whichever relay had carried it](strikes-excused-the-wrong-relay.md)
 - [Two tests failed in one of three runs after the speed work](two-tests-after-the-speed-work.md)
+- [Checks that could not fail, and a test bank that panicked](checks-that-could-not-fail.md)
+- [The strikes missed their steps](strikes-missed-their-steps.md)

@@ -70,6 +70,7 @@ struct Course {
     due: Option<(Step, mpsc::SyncSender<mpsc::Sender<()>>)>,
     messages: [usize; 2],
     last_turn: usize,
+    has_share: bool,
     requests: usize,
     /// The relay that the borrower last sent a message to before the bank had the request, and that so carried it.
     carrier: Option<&'static str>,
@@ -118,12 +119,12 @@ impl Trial {
                 if node != NOTARY && from_client && length > MESSAGE && locked.requests == 0 {
                     locked.carrier = Some(node);
                 }
-                if node == NOTARY
-                    && connection == 0
-                    && from_client
-                    && length > MESSAGE
-                    && turn > locked.last_turn
-                {
+                let is_followed = node == NOTARY && connection == 0;
+                // The borrower's proof is as short as a heartbeat's answer, so it is known by the share before it.
+                locked.has_share |=
+                    is_followed && !from_client && length > MESSAGE && locked.messages[1] == 1;
+                let is_message = length > MESSAGE || locked.has_share;
+                if is_followed && from_client && is_message && turn > locked.last_turn {
                     let has_left = locked.requests > 0;
                     locked.last_turn = turn;
                     locked.messages[usize::from(has_left)] += 1;
