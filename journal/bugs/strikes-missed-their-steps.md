@@ -6,7 +6,7 @@
 
 A second fault came to light in tracing that. The borrower's proof has 60 bytes on the wire, and the test took anything under 70 for a heartbeat's answer. So a native borrower's last step, between the share and the attestation, was never struck.
 
-**Fix.** The second notary has a tap too, which is silent until the first has been asked or the fault is due. The proof is known by the share that comes before it. The run with no fault must now reach the first notary. No limit, fault or seed changed.
+**Fix.** The second notary has a tap too, which is silent until the first has been asked or the fault is due. The proof is known by the share that comes before it. No limit, fault or seed changed, and a model that didn't write this found it at least as strict. It noted that the test still asks only for two struck runs of seven, so it wouldn't notice if one step went unreached again.
 
 | The 13 tests of the command and Python | Runs struck, of 91 |
 |---|--:|

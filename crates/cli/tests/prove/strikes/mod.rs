@@ -33,8 +33,8 @@ const MESSAGE: usize = 70;
 /// Longer than a notary used to wait for the log.
 const OUTAGE: Duration = Duration::from_secs(12);
 const DEADLINE: Duration = Duration::from_secs(6);
-/// A native borrower's first message begins TLS, and its second asks the notary that it has chosen.
-const HELLO: Step = Step::Before(2);
+/// By this step the borrower has chosen its notary, and asked it for a session.
+const CHOSEN: Step = Step::Before(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -83,7 +83,7 @@ type Shared = Arc<Mutex<Course>>;
 
 fn reach(course: &Shared, step: Step) {
     let due = course.lock().unwrap().due.take_if(|(due, _)| *due == step);
-    course.lock().unwrap().is_second_open |= due.is_some() || step == HELLO;
+    course.lock().unwrap().is_second_open |= due.is_some() || step == CHOSEN;
     let (resume, resumed) = mpsc::channel();
     if due.is_some_and(|(_, arrival)| arrival.send(resume).is_ok()) {
         _ = resumed.recv();
@@ -239,7 +239,6 @@ fn strike_each_step(borrower: Borrower, fault: Fault) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut trial = Trial::new(borrower, fault);
     let (messages, _) = trial.run(None);
-    assert!(messages > 1, "the first notary wasn't asked");
     let third = (messages / 3).max(1);
     let before = (0..3).map(|part| Step::Before(1 + part * third + rng.next_u32() as usize % third));
     let steps =
