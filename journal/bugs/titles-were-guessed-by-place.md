@@ -14,4 +14,4 @@
 
 **Tests.** `no_amendment_moves_held_words_whatever_else_seems_to_title_the_row`, `no_amendment_renames_what_may_title_two_amounts` and `an_edit_that_moves_no_title_is_amendable_beside_any_rows`. An older test accepted a wholly reworded footer beside two amounts with `td` titles, and now has a lengthened one.
 
-**What remains.** Titles of which one or both get new words as they move can pass for a rewording, if they stand in a `nav` or the row seems to need none. The person who accepts them sees the old and the new text. The test is `known_issue_an_amendment_moves_titles_that_get_new_words`.
+**What remained.** Titles that got new words as they moved. [One rule](titles-got-new-words.md) has since replaced this one.

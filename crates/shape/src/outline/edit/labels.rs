@@ -1,7 +1,6 @@
 //! The labels of amounts outside rows, which say which figure of a page a field reads.
 //!
-//! Where two figures change places, an outline sees only that their labels have changed. Each such edit looks harmless,
-//! and together they leave the field on the other figure.
+//! A new figure between an amount and its label looks harmless, and leaves the field on the wrong one.
 
 use std::collections::BTreeSet;
 
@@ -11,8 +10,7 @@ use super::{Effect, may_have_figure, tokens};
 use crate::outline::tree::{Node, Reads};
 
 impl Judged<'_> {
-    /// Whether it brings a figure to an amount outside rows, or takes a word from that amount's label while the page has
-    /// another figure. The label could then be that figure's.
+    /// Whether it brings a figure to an amount outside rows. The amount's label could then be that figure's.
     pub(super) fn may_move_label(&self) -> bool {
         let new = match self.effect {
             Effect::Add(added) => Vec::from_iter(tokens(added)),
@@ -28,25 +26,15 @@ impl Judged<'_> {
         let parts = outside_rows(self.root);
         let texts = Vec::from_iter(parts.iter().copied().filter(|it| is_text(it)));
         let labels = Vec::from_iter(texts.iter().copied().filter(|it| is_label(it)));
-        let drops_word = labels.iter().any(|it| start <= it.span.start && it.span.end <= end);
         let brings_figure = new.iter().any(|it| may_have_figure(it));
         texts.iter().filter(|it| self.has_amount(it)).any(|amount| {
-            let is_other_figure = |it: &&Node| it.place != amount.place && self.is_figure(it);
             let has_label = |node: &&&Node| labels.iter().any(|it| contains(node, it));
             let tile = parts.iter().rev().filter(|it| contains(it, amount)).find(has_label);
             let is_in_tile = tile.is_none_or(|it| start < it.span.end && it.span.start < end);
             let between =
                 if start < amount.span.end { end..amount.span.start } else { amount.span.end..start };
-            (brings_figure || drops_word && texts.iter().any(is_other_figure))
-                && is_in_tile
-                && !labels.iter().any(|it| between.contains(&it.span.start))
+            brings_figure && is_in_tile && !labels.iter().any(|it| between.contains(&it.span.start))
         })
-    }
-
-    /// Whether a text has an amount, or a slot that takes no words.
-    pub(super) fn is_figure(&self, text: &Node) -> bool {
-        let mut holes = text.token().into_iter().flat_map(|it| it.parts[0].own_holes());
-        self.has_amount(text) || holes.any(|it| it.role.is_slot() && !it.takes_words)
     }
 }
 
@@ -54,6 +42,6 @@ pub(super) fn is_text(node: &Node) -> bool {
     node.token().is_some_and(|it| it.reads == Reads::Text)
 }
 
-pub(super) fn contains(outer: &Node, inner: &Node) -> bool {
+fn contains(outer: &Node, inner: &Node) -> bool {
     outer.span.start <= inner.span.start && inner.span.end <= outer.span.end
 }

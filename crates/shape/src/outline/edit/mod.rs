@@ -9,7 +9,6 @@ mod fold;
 mod labels;
 mod mask;
 mod name;
-mod phrases;
 mod reworded;
 mod spots;
 mod standing;

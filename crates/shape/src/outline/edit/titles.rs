@@ -1,139 +1,67 @@
 //! The titles of columns, which say which value of a row a field reads.
 //!
-//! Where two columns change places, an outline sees only that their titles have changed. Those can stand anywhere and have
-//! any markup, so an edit is judged by what it does to the outline's words.
+//! Where two columns change places, an outline sees only that their titles have changed. Those can stand anywhere, have
+//! any markup and get any words. So beside several values, an amendment takes nothing away and replaces nothing.
 
-use std::collections::BTreeSet;
-
-use super::Effect;
 use super::alike::constant_words;
-use super::labels::{contains, is_text};
-use super::phrases::Phrase;
-use super::standing::Judged;
-use crate::outline::tree::{Form, Node, Sequence};
+use super::labels::is_text;
+use super::standing::{Judged, outside_rows};
+use super::{Effect, tokens};
+use crate::language::Kind;
+use crate::outline::tree::{Form, Node, Role, Sequence};
 
 impl Judged<'_> {
-    /// Whether it may change a title of a row that has a field and another value.
+    /// Whether it may change a title, while some field has another value beside it.
     pub(super) fn may_move_titles(&self) -> bool {
+        // A browser shows nothing of a page's head.
+        let around = &self.spot.sequence.around;
+        let is_in_head = !around.context.is_xml() && around.ancestors().any(|it| it == "head");
         let nodes = self.root.descendants();
-        nodes.iter().any(|row| {
-            let is_row = |cells: &&Sequence| match row.form {
-                Form::Rows { .. } => cells.holds.counts && values(cells).len() > 1,
-                Form::Element { .. } => self.is_fixed_row(cells),
-                _ => false,
-            };
-            row.sequences().filter(is_row).any(|cells| self.may_retitle(&nodes, row, cells))
-        })
-    }
-
-    /// Whether these are cells with no label, of which one has an amount and another a further value.
-    fn is_fixed_row(&self, cells: &Sequence) -> bool {
-        !cells.holds.has_rows
-            && cells.nodes.iter().filter(|it| varies(it)).count() > 1
-            && values(cells).iter().any(|it| self.has_amount(it))
-            && !cells.nodes.iter().any(has_constant)
-    }
-
-    fn may_retitle(&self, nodes: &[&Node], row: &Node, cells: &Sequence) -> bool {
-        let start = self.spot.offset();
-        let is_around = |node: &Node| node.span.start < start && start < node.span.end;
-        let table = nodes.iter().rfind(|it| name_of(it) == "table" && contains(it, row));
-        // A file of CSV has no table around its lines, and titles may stand in a table of their own.
-        let is_line_of_titles = |line: &Node| {
-            let fits = |own: &Sequence| columns(own).len() == columns(cells).len();
-            name_of(line) == "tr" && !varies(line) && line.sequences().any(fits)
-        };
-        if table.is_some_and(|it| is_around(it))
-            || nodes.iter().any(|it| is_around(it) && is_line_of_titles(it))
-        {
-            return true;
-        }
-
-        let is_changed = |node: &Node| (start..self.end).contains(&node.span.start);
-        let outside = Vec::from_iter(nodes.iter().copied().filter(|it| !contains(row, it)));
-        let changed = Vec::from_iter(outside.iter().copied().filter(|it| is_changed(it)));
-        let old = phrases(changed.iter().copied());
-        let (moves_words, may_rename) = match self.effect {
-            Effect::Omit(_) => (false, old.iter().any(|it| it.loses_word(&[]))),
+        let may_retitle = match self.effect {
             Effect::Add(added) => {
-                // With the omission of its original, a copy is a move.
-                let held = phrases(self.spot.siblings.descendants());
-                let is_copy = |new: &Phrase| held.iter().any(|it| new.is_copy_of(it));
-                (phrases(added.descendants()).iter().any(is_copy), self.has_like_neighbour(added))
+                self.is_in_table(&nodes) || self.has_like_neighbour(added) || self.has_original(added)
             }
-            Effect::Swap(token) => {
-                let held = phrases(outside.iter().copied().filter(|it| !is_changed(it)));
-                let new = Phrase::all_of(token);
-                let moves = |old: &Phrase| new.iter().any(|it| it.moves_words(old, &held));
-                (old.iter().any(moves), old.iter().any(|it| it.loses_word(&new)))
-            }
+            Effect::Omit(_) | Effect::Swap(_) => true,
         };
-
-        // Titles may also get new words as they move. Nothing tells that from any other rewording.
-        let is_in_menu_or_head = |node: &Node| {
-            let is_whole_edit =
-                is_around(node) || is_changed(node) && changed.iter().all(|it| contains(node, it));
-            ["head", "nav"].contains(&name_of(node)) && !contains(node, row) && is_whole_edit
-        };
-        moves_words
-            || may_rename
-                && self.needs_titles(cells)
-                && !table.is_some_and(|table| nodes.iter().any(|it| contains(table, it) && titles(it, cells)))
-                && !nodes.iter().any(|it| is_in_menu_or_head(it))
+        may_retitle && !is_in_head && self.has_columns(&nodes)
     }
 
-    /// Whether it adds an element right beside one with words and the same tag, as a further title would be.
+    /// Whether a row has a field and another value, or the rest of the page has an amount and another value that could
+    /// be one. No markup says which of those are columns.
+    fn has_columns(&self, nodes: &[&Node]) -> bool {
+        let lists = nodes.iter().filter(|it| matches!(it.form, Form::Rows { .. }));
+        let mut rows = lists.flat_map(|it| it.sequences()).filter(|it| it.holds.counts);
+        let rest = outside_rows(self.root);
+        let is_name =
+            |role: &Role| role.field().is_some_and(|it| matches!(self.shape.fields[it].kind, Kind::Name));
+        rows.any(|row| values(&row.descendants()).len() > 1)
+            || rest.iter().any(|it| self.has_amount(it))
+                && values(&rest).iter().filter(|it| !is_name(it)).count() > 1
+    }
+
+    fn is_in(&self, node: &Node) -> bool {
+        node.span.start < self.spot.offset() && self.spot.offset() < node.span.end
+    }
+
+    /// Whether it stands in a table or in a line of CSV. Titles may have a table of their own.
+    fn is_in_table(&self, nodes: &[&Node]) -> bool {
+        nodes.iter().any(|it| ["table", "tr"].contains(&name_of(it)) && self.is_in(it))
+    }
+
+    /// Whether it adds a text that its parent element has already, as a title that moves would be.
+    fn has_original(&self, added: &Sequence) -> bool {
+        let texts = |it| Vec::from_iter(tokens(it).map(constant_words).filter(|words| !words.is_empty()));
+        let held = texts(self.spot.siblings);
+        texts(added).iter().any(|it| held.contains(it))
+    }
+
+    /// Whether it adds an element right beside a constant one with the same tag, as a further title would be.
     fn has_like_neighbour(&self, added: &Sequence) -> bool {
         let siblings = &self.spot.siblings.nodes;
         let next = siblings.partition_point(|it| it.span.start < self.spot.offset());
         let mut beside = siblings[next.saturating_sub(1)..].iter().take(1 + next.min(1));
-        beside.any(|it| !words_in(it).is_empty() && added.nodes.iter().any(|new| name_of(new) == name_of(it)))
+        beside.any(|it| !varies(it) && added.nodes.iter().any(|new| name_of(new) == name_of(it)))
     }
-
-    /// Whether these cells have several amounts, which no labels of their own tell apart.
-    fn needs_titles(&self, cells: &Sequence) -> bool {
-        let mut texts = cells.descendants();
-        texts.retain(|it| is_text(it));
-        let is_number = |text: &Node| {
-            let written = text.token().map_or("", |it| &it.parts[0].written);
-            written.matches('{').count() == 1 && written.contains("{digits")
-        };
-        let amounts =
-            Vec::from_iter((0..texts.len()).filter(|&at| self.is_figure(texts[at]) && !is_number(texts[at])));
-        let has_labels_at = |step: isize| {
-            let label = |&at: &usize| {
-                let text = texts.get(at.checked_add_signed(step)?).filter(|it| step == 0 || !varies(it))?;
-                let is_unique =
-                    |words: &Vec<String>| texts.iter().filter(|it| words_in(it) == *words).count() == 1;
-                Some(words_in(text)).filter(|it| !it.is_empty() && is_unique(it))
-            };
-            amounts.iter().all(|it| label(it).is_some())
-        };
-        amounts.len() > 1 && ![-1, 0, 1].into_iter().any(has_labels_at)
-    }
-}
-
-/// Whether `line` has a different `th` for each of these `cells` that has a value.
-fn titles(line: &Node, cells: &Sequence) -> bool {
-    let own = line.sequences().flat_map(|it| &it.nodes).filter(|it| name_of(it) == "th");
-    let own = BTreeSet::from_iter(own.map(words_in).filter(|it| !it.is_empty()));
-    !varies(line) && own.len() >= columns(cells).into_iter().filter(|it| varies(it)).count().max(2)
-}
-
-fn columns(cells: &Sequence) -> Vec<&Node> {
-    cells.descendants().into_iter().filter(|it| ["td", "th"].contains(&name_of(it))).collect()
-}
-
-/// What these nodes say. A start tag says something only if its element's text doesn't, as with a picture.
-fn phrases<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Vec<Phrase<'a>> {
-    let speaking = nodes.into_iter().filter(|it| is_text(it) || !varies(it) && words_in(it).is_empty());
-    speaking.filter_map(Node::token).flat_map(Phrase::all_of).collect()
-}
-
-/// The constant words of its texts, at any depth.
-fn words_in(node: &Node) -> Vec<String> {
-    let inner = node.sequences().flat_map(|it| &it.nodes).flat_map(words_in);
-    node.token().into_iter().flat_map(constant_words).chain(inner).collect()
 }
 
 /// The name of an element, and nothing for any other node.
@@ -141,13 +69,11 @@ fn name_of(node: &Node) -> &str {
     node.token().filter(|_| !is_text(node)).map_or("", |it| &it.name)
 }
 
-/// The texts with a field or a slot.
-fn values(cells: &Sequence) -> Vec<&Node> {
-    cells.descendants().into_iter().filter(|it| is_text(it) && varies(it)).collect()
-}
-
-fn has_constant(node: &Node) -> bool {
-    is_text(node) && !varies(node) || node.sequences().flat_map(|it| &it.nodes).any(has_constant)
+/// The fields and slots in the texts among these `nodes`.
+fn values(nodes: &[&Node]) -> Vec<Role> {
+    let texts = nodes.iter().filter(|it| is_text(it)).filter_map(|it| it.token());
+    let roles = texts.flat_map(|it| it.parts[0].own_holes()).map(|it| it.role);
+    roles.filter(|it| it.is_field() || it.is_slot()).collect()
 }
 
 fn varies(node: &Node) -> bool {

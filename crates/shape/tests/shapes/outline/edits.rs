@@ -363,7 +363,6 @@ fn beside_a_list_of_all_no_amendment_covers_what_could_be_a_debt() {
     let is_amendable =
         |old: &str, new: &str| rig.mended(&page.replace(old, new)).shape.edits().all(|it| it.is_amendable);
     assert!(is_amendable("<p>", "<h2 class=\"col-6\">See &#8220;Help&#8221;</h2><p>"));
-    assert!(is_amendable("<p>Bye</p>", ""));
     for added in
         ["<i>Loan 90000</i>", "<i>&#57;</i>", "<i>９</i>", "<input value=\"9\">", "<script>a</script>"]
     {

@@ -7,13 +7,13 @@ const OUTLINE: &str = r#"<body>
  <aside>Try our app</aside>
  <ul>
   {rows accounts}
-   <li class="deposit">{text}<b>{funds}</b><i>USD</i></li>
+   <li class="deposit"><b>{funds}</b><i>USD</i></li>
   {end}
  </ul>
 </body>"#;
 
 const PAGE: &str = r#"<body><h1 title="For Ada">Ada's accounts</h1><aside>Try our app</aside>
-<ul><li class="deposit">Trip<b>$6,000.00</b><i>USD</i></li></ul></body>"#;
+<ul><li class="deposit"><b>$6,000.00</b><i>USD</i></li></ul></body>"#;
 
 /// The outline that also fits `page`, if its edits may be written in.
 fn folded(page: &str) -> Option<String> {
@@ -36,7 +36,7 @@ fn an_edit_becomes_optional() {
  {maybe}<aside>Try our app</aside>{end}
  <ul>{also}<ul class="wide">
   {rows accounts}
-   <li class="deposit">{text}<b>{funds}</b><i>USD</i></li>
+   <li class="deposit"><b>{funds}</b><i>USD</i></li>
   {end}
  </ul>
 </body>"#;

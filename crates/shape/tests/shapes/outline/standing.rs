@@ -25,7 +25,7 @@ fn no_edit_in_or_between_rows_with_fields_is_amendable() {
     ] {
         assert!(!is_amendable(outline, one(), &page(&rows)), "{rows}");
     }
-    assert!(is_amendable(outline, one(), &page("").replace("Bye", "Closed on 3 May")));
+    assert!(is_amendable(outline, one(), &page("").replace("Bye", "Bye<i>Closed on 3 May</i>")));
     assert!(is_amendable(outline, one(), &page("").replace("<div>", "<p>Closed on 3 May</p><div>")));
 }
 
@@ -103,14 +103,18 @@ fn no_amendment_moves_titles_wherever_they_stand_and_whatever_their_markup() {
                 assert!(!is_amendable(&outline, one(), &filled(moved, shown)), "{layout} {titles}");
             }
             let honest = filled(["Balance", "Limit"], shown);
-            assert!(is_amendable(&outline, one(), &honest.replace("Help", "Contact")));
+            assert!(is_amendable(&outline, one(), &honest.replace("Help", "Help<a>Contact</a>")));
             assert!(is_amendable(&outline, one(), &format!("<blockquote>Closed today</blockquote>{honest}")));
         }
     }
     let titled = |table: &str| {
         table.replace("<table>", "<p>Hello</p><table><tr><th>Name</th><th>Balance</th><th>Limit</th></tr>")
     };
-    assert!(is_amendable(&titled(table), one(), &titled(shown).replace("Hello", "Welcome")));
+    assert!(is_amendable(
+        &titled(table),
+        one(),
+        &titled(shown).replace("<table>", "<h2>Welcome</h2><table>")
+    ));
 }
 
 /// An outline and its page, with `titles` before rows that have these `cells`. ONE and TWO stand for the titles.
@@ -155,16 +159,23 @@ fn no_amendment_moves_held_words_whatever_else_seems_to_title_the_row() {
 }
 
 #[test]
-fn no_amendment_renames_what_may_title_two_amounts() {
+fn no_amendment_renames_what_may_title_a_row() {
+    let beside = |other: &str| format!("<tr><td>{{funds}}</td><td>{other}</td></tr>");
     for titles in [
         "<div><span>ONE</span><a>TWO</a></div>",
         "<h1>ONE, TWO</h1>",
-        "<footer><b>ONE</b><i>TWO</i></footer>",
+        "<nav><b>ONE</b><i>TWO</i></nav>",
+        "<footer><b class=\"ONE\">USD</b><b class=\"TWO\">USD</b></footer>",
     ] {
-        for own in ["", "<tr><th>USD</th><th>USD</th></tr>"] {
+        for own in ["", "<tr><th>USD</th><th>USD</th></tr>", "<tr><th>Now</th><th>USD</th></tr>"] {
             let rows = format!("<main><table>{own}CELLS</table></main>");
-            let (outline, page) = retitled(titles, &rows, TWO_AMOUNTS, ["Line", "Funds"]);
-            assert!(!is_amendable(&outline, one(), &page), "{page}");
+            for (other, shown) in [("{like funds}", "$12.00"), ("{text}", "$12.00"), ("{digits}", "12")] {
+                let cells = [beside(other), beside(shown).replace("{funds}", "$9,000.00")];
+                for moved in [["Line", "Funds"], ["Balance cap", "Limit used"]] {
+                    let (outline, page) = retitled(titles, &rows, [&cells[0], &cells[1]], moved);
+                    assert!(!is_amendable(&outline, one(), &page), "{outline} {page}");
+                }
+            }
         }
     }
 }
@@ -178,23 +189,16 @@ fn no_amendment_renames_a_line_of_titles_that_stands_apart_from_one_amount() {
 }
 
 #[test]
-#[should_panic(expected = "an amendment can swap the columns")]
-fn known_issue_an_amendment_moves_titles_that_get_new_words() {
-    let rows = "<table><tr><th>Now</th><th>USD</th></tr>CELLS</table>";
-    let (outline, page) = retitled("<p><b>ONE</b><b>TWO</b></p>", rows, TWO_AMOUNTS, ["Line", "Funds"]);
-    assert!(!is_amendable(&outline, one(), &page), "an amendment can swap the columns");
-}
-
-#[test]
-fn an_edit_that_moves_no_title_is_amendable_beside_any_rows() {
+fn beside_rows_with_several_values_an_amendment_only_adds() {
     let frame = "<head><link rel=\"stylesheet\" href=\"/a.css\"></head>\
                  <nav><a>Home</a><a>Help</a></nav><main><h2>Accounts</h2>ROWS<p>Call us any time.</p></main>\
                  <footer><p>Thank you for banking with us.</p><p>Copyright 2026</p></footer>";
     let table = "<table><tr><th>Name</th><th>Balance</th></tr>[<tr><td><b>NAME</b><i>NO</i></td><td>OWN</td></tr>]</table>";
-    for (rows, needs_titles) in [
-        (table, false),
-        ("<ul>[<li><b>NAME</b><i>NO</i><span>OWN</span></li>]</ul>", false),
-        ("<div>[<dl><dt>Balance</dt><dd>OWN</dd><dt>Limit</dt><dd>OTHER</dd></dl>]</div>", false),
+    for (rows, has_columns) in [
+        (table, true),
+        ("<ul>[<li><b>NAME</b><i>NO</i><span>OWN</span></li>]</ul>", true),
+        ("<ul>[<li>OWN</li>]</ul>", false),
+        ("<div>[<dl><dt>Balance</dt><dd>OWN</dd><dt>Limit</dt><dd>OTHER</dd></dl>]</div>", true),
         ("<div>[<p><b>OWN</b><i>OTHER</i></p>]</div>", true),
     ] {
         let filled = |values: [&str; 6]| {
@@ -203,10 +207,10 @@ fn an_edit_that_moves_no_title_is_amendable_beside_any_rows() {
         };
         let outline = filled(["{rows accounts}", "{end}", "{text}", "{digits}", "{funds}", "{like funds}"]);
         let page = filled(["", "", "Roof", "4410", "$7,100.00", "$12.00"]);
-        for (old, new, loses_word) in [
-            ("Help", "Support", false),
-            ("</nav>", "<a>Accounts</a></nav>", false),
-            ("2026", "2027", false),
+        for (old, new, may_retitle) in [
+            ("Help", "Support", true),
+            ("</nav>", "<a>Accounts</a></nav>", true),
+            ("2026", "2027", true),
             ("a.css", "b.css", false),
             ("</head>", "<link rel=\"stylesheet\" href=\"/b.css\"></head>", false),
             ("<main>", "<main><p>Your accounts are closed on Monday</p>", false),
@@ -214,7 +218,7 @@ fn an_edit_that_moves_no_title_is_amendable_beside_any_rows() {
             ("Call us", "Phone us", true),
             ("<p>Call us any time.</p>", "", true),
         ] {
-            let is_refused = loses_word && needs_titles;
+            let is_refused = may_retitle && has_columns;
             assert_eq!(is_amendable(&outline, one(), &page.replace(old, new)), !is_refused, "{rows} {new}");
         }
     }
@@ -257,9 +261,29 @@ fn no_amendment_moves_the_titles_of_columns() {
             let amendable = Vec::from_iter(edited.shape.edits().map(|it| it.is_amendable));
             assert!(!amendable.is_empty() && !amendable.contains(&true), "{layout} {titles}");
         }
-        for (old, new) in [("Accounts", "Your accounts"), ("Bye", "Bye. Closed on 3 May")] {
+        for (old, new) in [("</h1>", "</h1><aside>Welcome</aside>"), ("Bye", "Bye<p>Closed on 3 May</p>")] {
             let honest = page("Name Balance Limit").replace(old, new);
             assert!(is_amendable(&outline, lists.clone(), &honest), "{honest}");
+        }
+    }
+}
+
+#[test]
+fn no_amendment_moves_the_titles_of_a_single_row_whatever_else_it_has() {
+    for row in [
+        "<div><b>Checking</b><b>OWN</b><b>OTHER</b></div>",
+        "<div><b>OWN</b><i>OTHER</i><a href=\"/d\">Details</a></div>",
+        "<div><p>OWN<small>USD</small></p><p>OTHER<small>USD</small></p></div>",
+        "<div>Checking<b>OWN</b>or<b>OTHER</b></div>",
+    ] {
+        for other in ["{like funds}", "{text}"] {
+            let filled = |[one, two, own, other]: [&str; 4]| {
+                format!("<h4>{one}</h4><h5>{two}</h5><hr>{}", row.replace("OWN", own).replace("OTHER", other))
+            };
+            for [one, two] in [["Balance", "Limit"], ["Balance $", "Balance ¥"]] {
+                let page = filled([two, one, "$9,000.00", "$12.00"]);
+                assert!(!is_amendable(&filled([one, two, "{funds}", other]), json!({}), &page), "{page}");
+            }
         }
     }
 }
@@ -289,7 +313,8 @@ fn no_amendment_gives_the_label_of_an_amount_to_another_figure() {
     }
     for (outline, page) in [
         (below, tile("$7,100.00", "Balance") + "<p>Your limit is $9,000.00</p>"),
-        (&two, tile("$7,100.00", "Your balance") + &tile("$9,000.00", "Credit line")),
+        (below, tile("$7,100.00", "Your balance")),
+        (&two, tile("$7,100.00", "Balance") + &tile("$9,000.00", "Limit") + "<p>Closed today</p>"),
     ] {
         assert!(is_amendable(outline, json!({}), &page), "{page}");
     }
