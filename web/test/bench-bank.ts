@@ -91,7 +91,7 @@ export type Page = keyof typeof PAGES;
 
 /** The keys of a request that read each page. Version 3 has no outlines. */
 function reading(page: Page, version: number): object {
-  if (page === "table") return { document: "Transactions", pages: 20, table: TABLE };
+  if (page === "table") return { document: "Transactions", pages: 20, table: TABLE, no_missing_rows: true };
   if (PAGES[page] === PDF) return { document: "Statement" };
   const markup = [{ row: "<h1 id='name'>{holder}</h1>" }, { row: "<b id='balance'>{balance}</b>" }];
   if (page === "html") return version === 3 ? { markup } : { outline: html(true).split("\n") };

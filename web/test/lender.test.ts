@@ -29,8 +29,8 @@ import { Harbor } from "./harbor.js";
 import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
 const LOAN = "loan-1042";
-const SAVINGS = `<!doctype html><html lang="en"><head>{skip}</head><body><header>{text}</header><main>
-  <h1 id="name">{text}</h1><p>{skip}</p><p>{skip}</p><p>Savings, USD<br><b id="savings">{sum}</b></p>
+const SAVINGS = `<!doctype html><html lang="en"><head>{skip}</head><body><header>{skip}</header><main>
+  <h1 id="name">{skip}</h1><p>{skip}</p><p>{skip}</p><p>Savings, USD<br><b id="savings">{sum}</b></p>
   <h2>Recent activity</h2><table>{skip}</table></main></body></html>`.split(/\n */);
 const OPEN = "your template doesn't say what the page must look like";
 /** What release 0.1.0 made. */
@@ -115,6 +115,7 @@ before(async () => {
           content_type: "application/json",
           json,
           no_skipped_debts: true,
+          no_missing_rows: true,
           lists: { "/accounts": list },
         },
       ],

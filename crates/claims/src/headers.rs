@@ -5,7 +5,13 @@ use std::sync::LazyLock;
 use blindnotary_template::{Alphabet, is_login_cookie};
 use blindnotary_zk::relation::{Automaton, Shape};
 
-use crate::{consent::has_code_in_source, error::Result, http::Header, tape::Tape};
+use crate::{
+    consent::has_code_in_source,
+    error::Result,
+    evidence::Redacted,
+    http::{Header, Request},
+    tape::Tape,
+};
 
 /// The place of the relations of all `Link` headers.
 pub const RELATIONS: &str = "header:link >> /rel";
@@ -121,6 +127,21 @@ pub(crate) fn chooses_no_page(name: &str, value: Option<&str>) -> bool {
         "accept-language" | "cookie" | "origin" | "referer" => false,
         name => name.starts_with("sec-fetch-") || name == "sec-gpc" || ORDINARY.contains(&name),
     }
+}
+
+/// The first part of a request's head that may choose the page, and that doesn't lie wholly before the `cut` between
+/// two records. A lax server can answer the first record alone. A hidden value is the borrower's choice in any case.
+pub(crate) fn cut_off(sent: &Redacted, request: &Request, cut: usize) -> Option<String> {
+    let may_choose = |header: &&Header| {
+        let value = &sent.bytes[header.value.clone()];
+        // Hidden bytes stand as zeros, and the padding that follows them is disclosed.
+        let mut later = value[cut.saturating_sub(header.value.start)..].split(|&byte| byte == b';');
+        let has_constant = later.any(|it| !it.contains(&0) && it.iter().any(|&byte| byte != b'='));
+        let value = str::from_utf8(value).ok().filter(|it| !it.contains('\0'));
+        header.is("host") || has_constant && !chooses_no_page(&header.name, value)
+    };
+    let header = request.headers.iter().filter(|it| it.value.end > cut).find(may_choose);
+    header.map(|it| it.name.clone())
 }
 
 /// Whether a User-Agent is the one that a prover sends by default.

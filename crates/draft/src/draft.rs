@@ -28,8 +28,19 @@ use crate::{
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
-const SHAPE_KEYS: [&str; 10] =
-    ["table", "head", "held", "lists", "guard", "last_tag", "dialect", "separator", "quotes", charset::KEY];
+const SHAPE_KEYS: [&str; 11] = [
+    "table",
+    "head",
+    "held",
+    "lists",
+    "guard",
+    "last_tag",
+    "dialect",
+    "separator",
+    "quotes",
+    charset::KEY,
+    crate::ends::WHOLE,
+];
 /// The most bytes of a cursor without `longest`.
 const USUAL_CURSOR: usize = 128;
 

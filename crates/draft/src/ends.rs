@@ -10,6 +10,9 @@ use serde_json::{Map, Value, json};
 
 use crate::{Answers, Beside, Draft, Error, Question, Result, file, interview::Interview};
 
+/// The key of a request whose lists have passed these checks.
+pub const WHOLE: &str = "no_missing_rows";
+
 /// What the samples have shown of the lists' ends.
 #[derive(Debug, Default)]
 pub struct Ends {
@@ -42,6 +45,9 @@ impl Draft {
             interview.has_pages = file["requests"][request].get("pages").is_some();
             let Some(keys) = file.pointer_mut(place) else { continue };
             ends.too_long.extend(settle(&mut interview, keys, &pages)?);
+            if keys["take"] != "some" {
+                file["requests"][request][WHOLE] = true.into();
+            }
             ends.notes.extend(interview.notes);
             questions.extend(interview.questions);
             self.applied.extend(interview.applied);
@@ -95,16 +101,18 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
     }
     if !is_table {
         check_cursors(interview, &name, &firsts)?;
-    }
-    if keys["end"].get("count").is_some() {
         interview.doubt(
             Beside::of_rows(format!("{name}.filtered"), name.clone(), Vec::new()),
-            "a filter that the bank keeps with a login, such as \"small loans only\", may hide rows from both the list and \
-             its count",
+            "a filter that the bank keeps with a login, such as \"small loans only\", may hide rows from the list and from \
+             all that shows its end",
             "set each filter on the bank's page, and use a request that still gives every row",
         )?;
     }
-    let longest = pages.values().flatten().map(|it| it.rows).max().unwrap_or_default();
+    // A table's limit is on the rows of all its pages.
+    let lengths = pages.values().map(|it| it.iter().map(|it| it.rows));
+    let lengths =
+        Vec::from_iter(lengths.map(|it| if is_table { it.sum() } else { it.max().unwrap_or_default() }));
+    let longest = lengths.iter().copied().max().unwrap_or_default();
     let size = keys["end"]["fewer_than"].as_u64().map(|it| it as usize);
     let most = keys["most"].as_u64().filter(|_| !own.skips).map_or(usize::MAX, |it| it as usize);
     let counts_more = |tally: &Tally| tally.count > Some(tally.rows);
@@ -112,7 +120,7 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
     let is_shown = match size {
         Some(size) => longest >= size,
         // A draft fails unless some sample of such a table has a second page.
-        None if is_table && interview.has_pages => true,
+        None if is_table && interview.has_pages => is_uncapped(interview, longest)?,
         None if is_table && sums_itself(keys) => counts_more_somewhere || is_uncapped(interview, longest)?,
         // A flag says for itself what it means.
         None => own.count.is_none() || counts_more_somewhere,
@@ -129,7 +137,7 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
     }
     let rows =
         |topic: &str| Beside::of_rows(format!("{name}.{topic}"), format!("{longest} rows"), Vec::new());
-    if is_table && !sums_itself(keys) {
+    if is_table && !interview.has_pages && !sums_itself(keys) {
         interview.doubt(
             rows("unpaged"),
             "no sample's count is above its page's rows, so it may count only that page. If a customer can set the size of \
@@ -138,7 +146,7 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
         )?;
     }
     let mut limit = longest;
-    let are_alike = firsts.iter().all(|it| it.rows == longest);
+    let are_alike = lengths.iter().all(|&it| it == longest);
     // A bank may have only so many sections, and then no sample can have more.
     if own.is_outer && (are_alike || size == Some(longest + 1)) {
         let problem = format!(
@@ -176,7 +184,7 @@ fn sums_itself(table: &Value) -> bool {
 
 /// Whether the author knows that the bank never cuts an export, of which the samples' `longest` has so many rows.
 fn is_uncapped(interview: &mut Interview, longest: usize) -> Result<bool> {
-    let text = "Many banks cut an export at some number of rows, and then count and add up only those. A borrower can fill \
+    let text = "Many banks cut an export or a search at some number of rows, and then count and add up only those. A borrower can fill \
                 it with small payments. Does this bank?";
     let choices = vec![
         (

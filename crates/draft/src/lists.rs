@@ -119,6 +119,11 @@ impl<'a> Interview<'a> {
             || ["at_least", "sum_at_least"].iter().any(|key| self.is_limit(field, key))
     }
 
+    /// Whether `field` has a limit, and no floor that a further row could help it to meet.
+    pub fn is_only_capped(&self, field: &str) -> bool {
+        self.is_capped(field) && !self.needs_row(field)
+    }
+
     /// Refuses a limit on a field that would cover only the one account or card whose `id` the borrower picks.
     pub fn check_picked(&self, Pointer { name, .. }: &Pointer, id: &str) -> Result<()> {
         if !self.is_capped(name) {

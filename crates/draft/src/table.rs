@@ -12,7 +12,7 @@ use crate::{
     table_meaning::{Open, Pointed, open_mark},
     table_pages::{Column, Pages},
     table_rows,
-    table_skeleton::Skeleton,
+    table_skeleton::{Skeleton, is_zero},
     table_spelling,
 };
 
@@ -57,7 +57,7 @@ pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) 
     let column = |role: &str| roles.iter().find(|it| it.1 == role).map(|it| it.0.name.as_str());
     let pointed = Pointed::ask(interview)?;
     ending(interview, &mut table, column("count").or(column("opening")).is_some())?;
-    if column("count").is_some() && column("opening").is_none() && table["partial"] != true {
+    if column("count").or(column("opening")).is_some() && table["partial"] != true {
         ask_about_filters(interview, &mut table)?;
     }
     if !interview.questions.is_empty() {
@@ -89,6 +89,15 @@ pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) 
         Vec::from_iter(roles.iter().filter(|it| wanted.contains(&it.1)).flat_map(|it| of_column(it.0)))
     };
     let money = Vec::from_iter(roles.iter().filter(|it| ["amount", "debit"].contains(&it.1)));
+    // Balances would show a wrong guess at its sign, or a fee that another column includes.
+    let is_checked = column("balance").or(column("opening")).is_some();
+    if let Some((unseen, _)) = money.iter().find(|it| !is_checked && is_zero(&it.0.texts)) {
+        return Err(Error(format!(
+            "{} is zero in every sample, so nothing shows how it changes a row's amount. Add a customer who has such an \
+             amount, or give it no role. A row that has one then gives no proof",
+            unseen.name
+        )));
+    }
     let written = match (money.iter().any(|it| it.0.has_number), pages.is_csv) {
         (true, _) => Written::AsNumber,
         (_, true) => Written::ForPeople,
@@ -118,7 +127,7 @@ pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) 
     Open { table, columns, written, samples, content_type }.settle(interview, &pointed)
 }
 
-/// Makes a `table` that only a count bounds partial, unless its author knows that the count follows no filter.
+/// Makes a `table` partial, unless its author knows that it follows no filter. Balances miss rows that cancel each other.
 fn ask_about_filters(interview: &mut Interview, table: &mut Value) -> Result<()> {
     let text = "Some banks remember a customer's filter, such as \"money in only\", and then list and count only what \
                 passes it. Does this bank?";

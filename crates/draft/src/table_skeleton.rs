@@ -162,6 +162,17 @@ impl<'a, 'i> Skeleton<'a, 'i> {
         if is_shared && !is_answered && (first.is_null() || first.is_boolean() || is_caption) {
             return Ok(first.clone());
         }
+        let has_balance = self.marks.values().any(|it| it == "{balance}" || it == "{opening}");
+        let texts = Vec::from_iter(seen.iter().filter_map(|it| text_of(it.1)));
+        if self.is_in_row && !self.is_accounted && !has_balance && is_zero(&texts) {
+            let cause = "it is zero in every sample, and may be a fee that no total would have";
+            if may_lack || seen.iter().any(|it| it.1 != first) {
+                return Err(Error(format!(
+                    "{name} can't go unread, since {cause}. Add a customer who has another amount there"
+                )));
+            }
+            return self.interview.must_hold(name, cause).map(|()| first.clone());
+        }
         let of_customer = BTreeMap::from_iter(seen.iter().rev().map(|it| (it.0, text_of(it.1))));
         if self.is_accounted && !self.interview.is_held(name) {
             self.interview.settle(name);
@@ -218,6 +229,12 @@ fn is_figure(text: &str) -> bool {
     let number = text.trim_matches(|c: char| !c.is_ascii_digit());
     let is_in_number = |c: char| c.is_ascii_digit() || c.is_whitespace() || ",.'’".contains(c);
     !number.is_empty() && number.chars().all(is_in_number) && text.matches(char::is_alphabetic).count() <= 5
+}
+
+/// Whether a column's `texts` are zeros, and perhaps blanks.
+pub fn is_zero(texts: &[String]) -> bool {
+    let mut said = texts.iter().filter(|it| it.contains(char::is_alphanumeric)).peekable();
+    said.peek().is_some() && said.all(|it| is_figure(it) && !it.contains(|c| ('1'..='9').contains(&c)))
 }
 
 fn has_figure(value: &Value) -> bool {

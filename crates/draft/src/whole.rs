@@ -31,7 +31,8 @@ impl Draft {
             Vec::from_iter((0..self.old.len()).map(|it| Interview::new(answers, it, self.fields.clone())));
         let declared = Vec::from_iter(shape.fields());
         // A template that fails with its bounds fails when it is finished too.
-        let movable = Template::parse(&file::write(&whole)).map(|it| it.movable_funds()).unwrap_or_default();
+        let movable =
+            Template::parse(&file::write(&whole)).map(|it| it.movable_funds(true)).unwrap_or_default();
         let mut narrowing = Narrowing::new(whole, &template, &self.pages);
 
         let mut figures = self.unread.clone();
@@ -232,8 +233,8 @@ fn review_fetches(
     }
     interview.doubt(
         rows,
-        &format!("{} rests on several fetches, so if it is a balance, money that is moved between two counts twice", field.name),
-        "use one page that has all the accounts, or point at the date of a payment",
+        &format!("{} rests on several fetches, so if it is a balance, money that is moved between two counts twice, and a debt not at all", field.name),
+        "use one page that has all the accounts",
     )
 }
 

@@ -88,8 +88,12 @@ fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> 
         .check_shape()
         .map_err(|mistakes| Kind::Format.error(mistakes).about("the file's template is invalid"))?;
     let peers = claim.check_handshakes(&template, roots)?;
-    let mut reading = claim.read(&template)?;
-    reading.verify(&context, &zero_knowledge)?;
+    let read = |template: &Template| {
+        claim.read(template).and_then(|reading| reading.verify(&context, &zero_knowledge).map(|()| reading))
+    };
+    // Nothing but its zero-knowledge part says that a proof has the readers of release 0.6.0.
+    let mut reading = read(&template)
+        .or_else(|error| template.sparing_link().and_then(|it| read(&it).ok()).ok_or(error))?;
     reading.contents.views.iter_mut().for_each(|view| view.peer = Some(peers[view.fetch.session].clone()));
     Ok(Genuine { contents: reading.contents, witnesses, rules: Box::new(OfShapes) })
 }

@@ -223,7 +223,12 @@ pub async fn try_template<P: Platform>(
     let template = &template.repeating_only(|request| may_repeat(request, choices));
     let sender = Sender::new(platform, roots, template);
     let tried = sender.try_all(no_pages(template)?.for_login(&values), values, &[]).await;
-    tried.map(|(trial, tried, _)| (trial, tried)).map_err(|error| sender.advise(error))
+    let (mut trial, tried, pages) = tried.map_err(|error| sender.advise(error))?;
+    if let Err(error) = pages.check_dates() {
+        trial.reason = trial.reason.or(error.reason);
+        trial.problems.push(error.to_string());
+    }
+    Ok((trial, tried))
 }
 
 impl TriedRequest {

@@ -39,6 +39,8 @@ pub struct Shape {
     pub text: Arc<serde_json::Value>,
     /// Whether all requests send the same secrets.
     pub(crate) has_one_login: bool,
+    /// Whether a `unique` link may repeat one digit, as it could in the proofs of release 0.6.0.
+    pub(crate) spares_link: bool,
     /// Whether the interpreter compares values of JSON and headers with their constants.
     #[doc(hidden)]
     pub has_tests: bool,
@@ -93,13 +95,25 @@ impl Shape {
 
     /// Whether a placeholder in the link could pair two people. One request's pages have one login.
     pub(crate) fn link_may_be_shared(&self) -> bool {
-        self.requests.len() > 1 && !self.has_one_login && !self.has_unique_link()
+        let is_spared = self.has_unique_link() && (self.spares_link || !self.is_closed);
+        self.requests.len() > 1 && !self.has_one_login && !is_spared
+    }
+
+    /// The shape as release 0.6.0 read it, if that took more placeholders for a link.
+    pub fn sparing_link(&self) -> Option<Self> {
+        (self.has_unique_link() && self.link_may_be_shared())
+            .then(|| Self { spares_link: true, ..self.clone() })
+    }
+
+    /// Whether it came from [`Shape::sparing_link`].
+    pub fn spares_link(&self) -> bool {
+        self.spares_link
     }
 
     /// Whether the link needs a digit other than 0, since a word such as `unknown` could fit its pattern.
     pub(crate) fn link_needs_digit(&self) -> bool {
         let may_be_word = |link: usize| !self.fields[link].pattern.as_ref().is_some_and(IdPattern::is_code);
-        self.link_may_be_shared() && self.links().any(may_be_word)
+        self.link_may_be_shared() && !self.has_unique_link() && self.links().any(may_be_word)
     }
 
     /// The fields that each taken row of a list gives, with their indices.

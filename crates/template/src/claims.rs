@@ -12,13 +12,21 @@ use crate::{
 };
 
 /// A request's keys that are only its author's word to a verifier. They change nothing that is sent or proved.
-const ASSURANCES: [&str; 2] = ["no_skipped_debts", "allow_moved_funds"];
+const ASSURANCES: [&str; 3] = ["no_skipped_debts", "allow_moved_funds", "no_missing_rows"];
 
 impl Template {
     /// Whether a proof of `other` is a proof of this template too, since they differ at most in their authors'
     /// assurances. A verifier takes those from its own template alone.
     pub fn proves_the_same_as(&self, other: &Self) -> bool {
-        hash_without_assurances(self.members.clone()) == hash_without_assurances(other.members.clone())
+        hash_without(self.members.clone(), &ASSURANCES) == hash_without(other.members.clone(), &ASSURANCES)
+    }
+
+    /// Its [signed hash](Template::signed_hash), and each that it may have had before its author added some assurances.
+    pub(crate) fn earlier_hashes(&self) -> impl Iterator<Item = [u8; 32]> {
+        (0..1 << ASSURANCES.len()).map(|set: usize| {
+            let added = (0..).zip(ASSURANCES).filter(|(bit, _)| set >> bit & 1 == 1).map(|it| it.1);
+            hash_without(self.signed_members(), &Vec::from_iter(added))
+        })
     }
 
     fn closed_shape(&self) -> Option<&Shape> {
@@ -41,33 +49,45 @@ impl Template {
         values.chain(elements).filter_map(of_request).collect()
     }
 
-    /// Each amount that could count money which another fetch has counted, after the index of its request. It has a
-    /// lower bound and no date, and is added up over pages or follows another such amount.
-    pub fn movable_funds(&self) -> Vec<(usize, String)> {
+    /// Each amount whose money could have been elsewhere during another fetch, after the index of its request. It is
+    /// shown or has a bound, and its rows are on several pages or it follows another such amount. One with a date in its
+    /// row may be a payment, and is among them only `with_dated`.
+    pub fn movable_funds(&self, with_dated: bool) -> Vec<(usize, String)> {
         let fields = Vec::from_iter(self.closed_shape().into_iter().flat_map(Shape::fields));
-        let has_floor = |field: &Declared, key: &str| {
-            let is_above_zero = |it: &str| !it.starts_with('-') && it.contains(|c| !"0.".contains(c));
-            self.bound_is_input(&field.name, key)
-                || field.tests.get(key).is_some_and(|it| is_above_zero(&it[0]))
-        };
         let is_balance = |field: &&Declared| {
-            (has_floor(field, "at_least") || has_floor(field, "sum_at_least"))
-                && !fields.iter().any(|it| it.kind == "date" && shares_row(it, field))
+            field.kind == "amount"
+                && (field.show || field.is_tested())
+                && (with_dated || !fields.iter().any(|it| it.kind == "date" && shares_row(it, field)))
         };
         let balances = || fields.iter().filter(is_balance).filter_map(|it| Some((*it.requests.first()?, it)));
         let is_movable = |&(request, field): &(usize, &Declared)| {
             let has_pages = self.pages_of(request).nth(1).is_some();
-            (has_pages && has_floor(field, "sum_at_least") || balances().any(|it| it.0 < request))
+            // One picked row may stand on any page.
+            let has_rows =
+                !field.is_picked || field.show || field.tests.keys().any(|it| it.starts_with("sum_"));
+            (has_pages && field.in_list && has_rows || balances().any(|it| it.0 < request))
                 && !self.requests[request].allow_moved_funds
         };
         balances().filter(is_movable).map(|(request, field)| (request, field.name.clone())).collect()
     }
 
-    /// Whether the lender supplies the bound `key` of the field `name`, which may then be above zero.
-    fn bound_is_input(&self, name: &str, key: &str) -> bool {
-        let fields = self.members.iter().find(|it| it.0 == "fields").map(|it| &it.1);
-        let bound = fields.and_then(|it| it.member(name)?.member(key));
-        matches!(bound, Some(Json::String(text)) if text.starts_with("{{"))
+    /// Fails if a list is to be whole, be that a table or a limit's, and nobody has checked what only several customers'
+    /// pages can show. A table's balances stand in for that. Stored proofs may have such a template.
+    pub fn check_ends(&self) -> Result<(), Mistakes> {
+        let Some(shape) = self.closed_shape() else { return Ok(()) };
+        let list_of = |request: usize| match shape.table(request) {
+            Some(table) => (!table.is_partial() && !table.has_any_balance()).then_some("table"),
+            None => has_limit(shape, request).then_some("limit's list"),
+        };
+        let open = (0..self.requests.len()).filter(|&it| !self.requests[it].no_missing_rows);
+        refuse(open.filter_map(|it| Some((it, list_of(it)?.to_owned()))).collect(), |list| {
+            format!(
+                "nothing shows that the {list} has every row. Draft it again, or check three things at the bank: that a \
+                 list which is too long for one page doesn't seem to end there, that no filter which it keeps with a \
+                 login hides a row from this request, and that no other list of the page has such rows. Then add \
+                 \"no_missing_rows\": true, and earlier proofs will do"
+            )
+        })
     }
 
     /// Fails if it has [`Template::open_skips`]. Stored proofs may have such a template.
@@ -81,11 +101,11 @@ impl Template {
         })
     }
 
-    /// Fails if it has [`Template::movable_funds`]. Stored proofs may have such a template.
+    /// Fails if it has [`Template::movable_funds`] without a date. Stored proofs may have such a template.
     pub fn check_fetches(&self) -> Result<(), Mistakes> {
-        refuse(self.movable_funds(), |name| {
+        refuse(self.movable_funds(false), |name| {
             format!(
-                "{name} rests on several fetches, so money that is moved between two could count twice. For new \
+                "{name} rests on several fetches, so money that is moved between two could count twice, or a debt not at all. For new \
                  proofs, use one page that has all the accounts, or give each payment's date a field. Or else add \
                  \"allow_moved_funds\": true, and earlier proofs will do"
             )
@@ -93,12 +113,12 @@ impl Template {
     }
 }
 
-/// The hash that a template of these `members` had before its author added any assurance.
-pub(crate) fn hash_without_assurances(mut members: Vec<(String, Json)>) -> [u8; 32] {
+/// The hash that a template of these `members` had before its requests got these `assurances`.
+fn hash_without(mut members: Vec<(String, Json)>, assurances: &[&str]) -> [u8; 32] {
     if let Some((_, Json::Array(requests))) = members.iter_mut().find(|it| it.0 == "requests") {
         for request in requests {
             if let Json::Object(keys) = request {
-                keys.retain(|(key, _)| !ASSURANCES.contains(&key.as_str()));
+                keys.retain(|(key, _)| !assurances.contains(&key.as_str()));
             }
         }
     }

@@ -24,7 +24,8 @@ impl Template {
         let mut mistakes = Mistakes::default();
         if self.shape().is_some() {
             mistakes.note("link", self.check_link_is_unique());
-            let checks = [self.check_whole_lists(), self.check_skips(), self.check_fetches()];
+            let checks =
+                [self.check_whole_lists(), self.check_ends(), self.check_skips(), self.check_fetches()];
             mistakes.0.extend(checks.into_iter().filter_map(Result::err).flat_map(|it| it.0));
         }
         for (index, request) in self.requests.iter().enumerate().filter(|_| self.is_strict) {

@@ -93,6 +93,20 @@ impl Template {
         Some(Self { pages: Some(older.clone()?), ..self.clone() })
     }
 
+    /// This template with the readers of release 0.6.0, if those took more placeholders for its link.
+    pub fn sparing_link(&self) -> Option<Self> {
+        let pages = self.pages.as_ref()?;
+        let pages = Pages::new(pages.shape.sparing_link()?, pages.text.clone(), pages.labels.clone());
+        Some(Self { pages: Some(Arc::new(pages)), ..self.clone() })
+    }
+
+    /// A hidden date for which a proof of format 5 or 6 that was made at `time_ms` is only genuine, since it may lie ahead.
+    pub fn maybe_future_before_format_7(&self, time_ms: u64) -> Option<String> {
+        let older = self.in_edition(Edition::V6).filter(|_| self.version < 4)?;
+        let shown = older.shape()?.fields().filter(|it| it.show).map(|it| (it.name, Vec::new()));
+        older.shape()?.maybe_future(&shown.collect(), time_ms)
+    }
+
     /// Whether proofs of format 5 can have it.
     pub fn fits_format_5(&self) -> bool {
         self.in_edition(Edition::V5).is_some()

@@ -43,6 +43,8 @@ pub struct Request {
     pub(crate) no_skipped_debts: bool,
     /// The author's word that its amounts may count beside those of other fetches.
     pub(crate) allow_moved_funds: bool,
+    /// The author's word that its lists end where they seem to, and follow no filter.
+    pub(crate) no_missing_rows: bool,
     pub(crate) allow_unreadable_date: bool,
     pub(crate) length_counts_bytes: bool,
     pub(crate) repeatable: bool,

@@ -6,6 +6,9 @@ use blindnotary_shape::{Declared, Shape};
 
 use crate::{hole::Place, mistakes::Mistakes, request::Request, template::Template};
 
+/// The most digits of a row's position in a list whose rows all fit a proof.
+const LONGEST_POSITION: usize = 3;
+
 /// A value of a request that the borrower chooses, or that follows from such a choice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Choice<'t> {
@@ -113,6 +116,19 @@ impl Template {
             }
         }
         if mistakes.0.is_empty() { Ok(()) } else { Err(mistakes) }
+    }
+
+    /// Fails if the request with this index asks for a later page of a limit's list, by a cursor of `len` bytes that can
+    /// only be the number of a page or a row. A verifier learns no more of a hidden cursor than its length.
+    pub fn check_cursor(&self, request: usize, len: usize) -> Result<(), String> {
+        let request = self.request(request);
+        let is_limited = self.shape().is_some_and(|it| it.is_closed() && has_limit(it, request.origin()));
+        if is_limited && request.page() > 0 && request.cursor().is_some() && len <= LONGEST_POSITION {
+            return Err("the list's cursor is so short that it must count pages or rows, so a row could have moved to an \
+                        earlier page between two requests, and gone unseen"
+                .to_owned());
+        }
+        Ok(())
     }
 
     /// The part of [`Template::check_whole_lists`] that every stored proof's template passes.

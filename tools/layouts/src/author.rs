@@ -374,8 +374,8 @@ impl<'a> Author<'a> {
             }
             // A page has every section, however many that is.
             Some("later" | "fixed" | "cursor") => true,
-            // These banks keep no filters.
-            Some("filtered") => true,
+            // These banks keep no filters, and move no money between two fetches.
+            Some("filtered" | "moved") => true,
             Some("empty") => true,
             // JSON has each section under a key or in a group.
             Some("headings") => layout.format.is_json(),

@@ -33,6 +33,16 @@ impl Doubt {
         template.unread().map(|problem| Self::new("open_template", problem))
     }
 
+    /// The doubt about a request whose first record lacks a header that may choose the page.
+    pub(super) fn if_cut(view: &View) -> Option<Self> {
+        let problem = format!(
+            "the request is so long that its {} came in a second record, and a server may have answered the first alone. \
+             Shorten it, or put its longest header last",
+            view.cut_off.as_ref()?
+        );
+        Some(Self::new("request", problem))
+    }
+
     /// The sentence for a report of a proof that was accepted all the same.
     pub fn caution(&self) -> String {
         format!("Don't lend on this proof alone: {}.", crate::escape(&self.problem))

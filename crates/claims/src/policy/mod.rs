@@ -24,7 +24,7 @@ pub use server::HandshakeRules;
 use server::check_certificate;
 pub(crate) use template::check_sessions;
 pub use time::WINDOW_MS;
-pub(crate) use time::{Stamps, check_stamps, states_an_age};
+pub(crate) use time::{BY_DATES, Stamps, check_apart_by, check_stamps, states_an_age};
 
 use crate::{
     Selector, Threshold, Verified, View, check_reference,
@@ -210,7 +210,8 @@ impl Policy {
         let field = |error| unmet("field", error);
         self.get.iter().try_for_each(|selector| proof.get(selector).map(drop)).map_err(field)?;
         self.at_least.iter().try_for_each(|threshold| proof.at_least(threshold)).map_err(field)?;
-        for doubt in format.doubts(self, proof)?.into_iter().chain(self.doubts(proof)?) {
+        let cuts = proof.views().iter().filter(|_| !self.is_inspection()).filter_map(doubts::Doubt::if_cut);
+        for doubt in cuts.chain(format.doubts(self, proof)?).chain(self.doubts(proof)?) {
             let remedy = match self.excuse(&doubt) {
                 _ if self.inspect => None,
                 Some((_, true)) => None,

@@ -51,6 +51,8 @@ impl Policy {
             let pin = check_key_pin(template.request(view.fetch.request), view, &self.certificate)?;
             doubts.extend(pin.err().map(|problem| Doubt::new("certificate", problem)));
             doubts.extend(self.may_go_on(view).then(|| Doubt::new("end", MAY_GO_ON)));
+            let cursor = template.check_cursor(view.fetch.request, view.cursor_len);
+            doubts.extend(cursor.err().map(|problem| Doubt::new("partial", problem)));
         }
         doubts.extend(
             proof
@@ -58,13 +60,19 @@ impl Policy {
                 .err()
                 .map(|error| Doubt::new(error.reason.unwrap_or("document"), error.to_string())),
         );
-        doubts.extend(template.check_whole_lists().err().map(|it| Doubt::new("partial", it.to_string())));
-        doubts.extend(template.check_skips().err().map(|it| Doubt::new("partial", it.to_string())));
+        for check in [template.check_whole_lists(), template.check_ends(), template.check_skips()] {
+            doubts.extend(check.err().map(|it| Doubt::new("partial", it.to_string())));
+        }
         doubts.extend(template.check_fetches().err().map(|it| Doubt::new("window", it.to_string())));
         doubts.extend(template.check_link_is_unique().err().map(|problem| Doubt::new("link", problem)));
         let holder = proof.established.as_ref().and_then(|it| it.check_holder(template).err());
         doubts.extend(holder.map(|error| Doubt::new("holder", error.to_string())));
         if let Some(established) = &proof.established {
+            doubts.extend(established.spares_link.then(|| {
+                let problem = "its link may be a placeholder such as 9999-9999, which two people have. Ask for a new \
+                               proof, which this release's `disclose` can also make from the capture";
+                Doubt::new("link", problem)
+            }));
             doubts.extend(established.undecoded.iter().map(|problem| Doubt::new("charset", problem)));
             doubts.extend(established.maybe_other_calendar.iter().map(|name| {
                 let problem = format!(

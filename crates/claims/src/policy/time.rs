@@ -19,6 +19,7 @@ const CLOCK_ERROR_MS: u64 = 5 * 60_000;
 const MAX_AHEAD_MS: u64 = 24 * 3_600_000;
 
 const BY_AGE: &str = "the page came from a cache, and by its Age header it is";
+pub(crate) const BY_DATES: &str = "by their Date headers, the pages were made";
 const BY_PERMISSION: &str = "the response lets a cache keep it, so the page may be";
 
 /// The longest that a notary keeps a session before its request. The log vouches only for the time in the session's id.
@@ -39,7 +40,7 @@ pub(crate) struct Stamps {
     /// `Age`: how long a cache has held it.
     cached_ms: u64,
     /// `Date`, in milliseconds since 1970 by the server's clock.
-    date_ms: Option<u64>,
+    pub date_ms: Option<u64>,
     /// How long it lets a cache keep it, unless the proof hides that.
     permitted_ms: Result<u64>,
     /// Whether it says that a cache held it, but not for how long.
@@ -248,17 +249,22 @@ fn check_apart(earlier: &View, later: &View) -> Result<()> {
             "a page came from a cache, and by its Age header the pages were made",
             committed_ms.saturating_add(stamps.cached_ms).saturating_sub(sent_ms),
         ),
-        ("by their Date headers, the pages were made", by_dates_ms),
+        (BY_DATES, by_dates_ms),
         (
             "a response lets a cache keep it, so the pages may have been made",
             committed_ms.saturating_add(stamps.permitted_ms?).saturating_sub(sent_ms),
         ),
     ] {
-        let problem =
-            format_args!("{subject} up to {} apart, and the limit is {}", spell(apart_ms), spell(WINDOW_MS));
-        expect("window", apart_ms <= WINDOW_MS, problem)?;
+        check_apart_by(subject, apart_ms)?;
     }
     Ok(())
+}
+
+/// Fails if two pages that are `apart_ms` apart, as `subject` tells, can't be in one proof.
+pub(crate) fn check_apart_by(subject: &str, apart_ms: u64) -> Result<()> {
+    let problem =
+        format_args!("{subject} up to {} apart, and the limit is {}", spell(apart_ms), spell(WINDOW_MS));
+    expect("window", apart_ms <= WINDOW_MS, problem)
 }
 
 fn spell(duration_ms: u64) -> String {

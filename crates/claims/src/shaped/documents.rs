@@ -119,13 +119,16 @@ impl Contents {
         let Some((template, shape)) = self.template().and_then(|it| Some((it, it.shape()?))) else {
             return Vec::new();
         };
-        let of_tables = self.tables().iter().filter_map(|it| match crate::escape(&it.label) {
-            label if !it.whole => Some(format!("{label} may leave out transactions.")),
-            _ if shape.table(it.request_index)?.has_balances() => None,
-            label => Some(format!(
+        let of_tables = self.tables().iter().map(|it| match crate::escape(&it.label) {
+            label if !it.whole => format!("{label} may leave out transactions."),
+            label if shape.table(it.request_index).is_some_and(|it| it.has_balances()) => format!(
+                "{label} is whole unless a setting at the bank hides rows that cancel each other. The template's author \
+                 vouches that none does."
+            ),
+            label => format!(
                 "{label} is whole unless a setting at the bank filters both its rows and their count. The template's \
                  author vouches that none does."
-            )),
+            ),
         });
         let of_series =
             short_series(template, |origin| self.documents_of(origin)).map(|(document, found, most)| {

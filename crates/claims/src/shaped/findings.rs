@@ -33,6 +33,8 @@ pub struct Established {
     pub maybe_other_calendar: Option<String>,
     /// A shown field whose bytes are no text, and why.
     pub undecoded: Option<String>,
+    /// Whether only [laxer readers](Shape::sparing_link) have read its link.
+    pub spares_link: bool,
     pub tables: Vec<TableReport>,
 }
 
@@ -69,6 +71,7 @@ impl Established {
             maybe_future,
             maybe_other_calendar: shape.maybe_other_calendar(shown).map(str::to_owned),
             undecoded,
+            spares_link: shape.spares_link(),
             tables: Vec::new(),
         }
     }

@@ -333,6 +333,7 @@ impl<'a> Reader<'a> {
             open_heads.iter().for_each(|heads| view.show_head(&heads[position]));
             view.fetch = Fetch { request: group[position], session: index, position };
             view.copy = fetch;
+            view.cursor_len = page.cursor.len();
             view.origin = request.origin();
             view.is_document = self.shape.document(request.origin()).is_some();
             view.may_go_on = response.may_go_on;

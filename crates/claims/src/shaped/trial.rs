@@ -24,7 +24,7 @@ use super::{
 use crate::{
     HeaderReport, Piece,
     error::{Error, Result},
-    policy::{Stamps, check_stamps},
+    policy::{self, BY_DATES, Stamps, check_apart_by, check_stamps},
 };
 
 /// How many bytes of a page are quoted on each side of a fault.
@@ -112,6 +112,7 @@ impl Pages<'_> {
                 .check_holder(self.template)
                 .map(|()| met)
         });
+        let met = met.and_then(|met| self.check_cursors().map(|()| met));
         let [mut len, mut opened] = [self.len_up_to(usize::MAX), 0];
         for (&index, file) in &self.documents {
             *if self.open_head(index).is_some() { &mut opened } else { &mut len } += file.len();
@@ -204,15 +205,34 @@ impl Pages<'_> {
         })
     }
 
+    fn check_cursors(&self) -> Result<()> {
+        let check = |(&index, page): (_, &Page<_>)| {
+            let cursor = super::pages::borrowed(page).cursor;
+            self.template.check_cursor(index, cursor.len()).map_err(|it| policy::unmet("partial", it))
+        };
+        self.pages.iter().try_for_each(check)
+    }
+
+    /// Fails if the pages' `Date`s are too far apart for one proof. That counts only if they were fetched in one go.
+    pub fn check_dates(&self) -> Result<()> {
+        let dates = self.pages.keys().map(|&index| Ok(self.stamps(index, None)?.date_ms));
+        let dates = BTreeSet::from_iter(dates.collect::<Result<Vec<_>>>()?.into_iter().flatten());
+        dates.first().zip(dates.last()).map_or(Ok(()), |(first, last)| check_apart_by(BY_DATES, last - first))
+    }
+
+    fn stamps(&self, index: usize, fetched_ms: Option<u64>) -> Result<Stamps> {
+        let head = Head::of(&self.pages[&index].head)?;
+        let headers = head.stated().filter(|(_, value)| !value.is_empty());
+        let headers =
+            headers.map(|(name, it)| HeaderReport { name: name.into(), value: vec![Piece::Text(it.into())] });
+        Stamps::read(&Vec::from_iter(headers), self.cached.contains(&index), fetched_ms)
+    }
+
     /// Fails if a page may be too old. A saved page has no `fetched_ms`, and its `Date` says nothing.
     fn check_ages(&self, fetched_ms: Option<u64>) -> Result<()> {
         let has_several = self.template.all_requests().count() > 1;
-        for (&index, page) in &self.pages {
-            let head = Head::of(&page.head)?;
-            let headers = head.stated().filter(|(_, value)| !value.is_empty());
-            let headers = headers
-                .map(|(name, it)| HeaderReport { name: name.into(), value: vec![Piece::Text(it.into())] });
-            let stamps = Stamps::read(&Vec::from_iter(headers), self.cached.contains(&index), fetched_ms)?;
+        for &index in self.pages.keys() {
+            let stamps = self.stamps(index, fetched_ms)?;
             if has_several {
                 stamps.check_among_pages()?;
             }

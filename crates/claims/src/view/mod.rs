@@ -31,6 +31,7 @@ use crate::{
     error::{Error, Kind, Result},
     evidence::Redacted,
     evidence::{Evidence, Opened},
+    headers::cut_off,
     http::{Header, Request, Response},
     selection::{
         Fields,
@@ -62,6 +63,10 @@ pub struct View {
     pub origin: usize,
     /// Under a shape, which of the template's whole sets of pages it belongs to.
     pub(crate) copy: usize,
+    /// The length of the cursor that its request has, or 0.
+    pub(crate) cursor_len: usize,
+    /// A part of the request's head that may choose the page, and that the borrower could have held back.
+    pub(crate) cut_off: Option<String>,
     /// Whether its body is a file, which a report has apart.
     pub(crate) is_document: bool,
     /// The name and the comment that such a file has in gzip.
@@ -156,6 +161,8 @@ impl View {
             fetch: Fetch::default(),
             origin: 0,
             copy: 0,
+            cursor_len: 0,
+            cut_off: evidence.transcript.statement.request_cut().and_then(|cut| cut_off(sent, &layout, cut)),
             is_document: false,
             gzip_label: None,
             has_lone_login: false,
@@ -382,9 +389,11 @@ trait Reported {
 impl Reported for Redacted {
     fn pieces(&self, range: Range<usize>, encoding: Charset) -> Vec<Piece> {
         let text = |range: Range<usize>| {
-            let text =
-                (!range.is_empty()).then(|| encoding.0.decode_without_bom_handling(&self.bytes[range]).0);
-            text.map(|text| Piece::Text(text.into_owned()))
+            // From an odd offset on, the halves of two characters of UTF-16 would spell a third.
+            let is_cut = range.start % 2 == 1 && encoding.name().starts_with("UTF-16");
+            let bytes = self.bytes.get(range).filter(|it| !it.is_empty())?;
+            let text = encoding.0.decode_without_bom_handling(&bytes[usize::from(is_cut)..]).0;
+            Some(Piece::Text(if is_cut { format!("\u{fffd}{text}") } else { text.into_owned() }))
         };
         let mut pieces = Vec::new();
         let mut at = range.start;

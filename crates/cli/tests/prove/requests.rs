@@ -44,7 +44,7 @@ impl Scene {
 
     pub fn request(&self, target: &str, changes: Value) -> Value {
         let usual = json!({"url": self.site.url(target), "headers": {"Cookie": "S={{login}}"}, "no_uploads": true,
-            "allow_moved_funds": true, "no_skipped_debts": true,
+            "allow_moved_funds": true, "no_skipped_debts": true, "no_missing_rows": true,
             "content_type": "application/json", "json": {"id": "{owner}", "name": "{holder}"}});
         with(usual, changes)
     }

@@ -82,7 +82,9 @@ fn a_whole_statement_is_read_by_its_cursors() {
     let later = request["url"].as_str().unwrap().replace("page=3", "after={{next}}");
     request["pages"] = json!({"most": 4, "cursor": "next", "url": later});
     request["json"]["next"] = "{next}".into();
-    request["no_skipped_debts"] = true.into();
+    ["no_skipped_debts", "no_missing_rows", "allow_moved_funds"]
+        .iter()
+        .for_each(|key| request[key] = true.into());
     request["lists"]["/rows"] = json!({"take": "all", "most": 8, "distinct": "tx", "end": {"cursor": true}});
     template["fields"]["kind"]["skip"] = json!(["CARD"]);
     template["fields"]["pay"]["sum_at_most"] = "15000".into();

@@ -97,7 +97,7 @@ fn two_thousand_transactions_on_twenty_pages_are_drafted_and_proved_whole() {
     desk.add(path, "--hole page --pages 20 --document Transactions");
     let asked = desk.draft(path, "", &["ann", "carla"]).json(2);
     assert_eq!(asked["questions"][0]["name"], "table.date", "{asked}");
-    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never")) + FREE;
+    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never capped=never")) + FREE;
     desk.draft(path, &answers, &["ann", "carla"]).ok();
     assert_eq!(sessions(&desk.assert_whole(path, "ann", 2000)), 1);
     desk.assert_whole(path, "eve", 300);
@@ -116,7 +116,7 @@ fn a_list_is_whole_however_the_bank_answers_beyond_its_end_or_compresses_it() {
         desk.add(path, "--hole page --pages 5 --document Transactions");
         desk.draft(
             path,
-            &(desk.answers(&format!("{COLUMNS} count=count filtered=never")) + FREE),
+            &(desk.answers(&format!("{COLUMNS} count=count filtered=never capped=never")) + FREE),
             &["bob", "carla"],
         )
         .ok();
@@ -129,7 +129,7 @@ fn no_count_is_drafted_from_customers_with_one_page() {
     let desk = Desk { period: [day(9), day(5)], ..Desk::new() };
     let path = &desk.path("/api/transactions?page=1&");
     desk.add(path, "--hole page --pages 5 --document Transactions");
-    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never")) + FREE;
+    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never capped=never")) + FREE;
     desk.draft(path, &answers, &["bob", "carla"]).refused(1, "may be that of one page");
 }
 
@@ -147,8 +147,8 @@ fn pages_by_cursor_are_drafted_and_proved_whole() {
     }
     for (stable, count) in [("", 3), ("--stable-cursor", 2)] {
         desk.add(path, &format!("--document Transactions --pages 5 --cursor after {stable}"));
-        let answers =
-            desk.answers(&format!("{COLUMNS} count=count filtered=never cursor=next")) + " --hold currency";
+        let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never capped=never cursor=next"))
+            + " --hold currency";
         desk.draft(path, &answers, &["bob", "carla"]).ok();
         assert_eq!(sessions(&desk.assert_whole(path, "eve", 300)), count);
     }
@@ -174,7 +174,7 @@ fn no_table_is_whole_for_a_day_that_the_bank_ignores() {
     let path =
         &format!("/api/transactions?page=1&from={}&start={}&to={}", day(60), desk.period[0], desk.period[1]);
     desk.add(path, "--hole page --pages 5 --document Transactions");
-    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never")) + FREE;
+    let answers = desk.answers(&format!("{COLUMNS} count=count filtered=never capped=never")) + FREE;
     desk.draft(path, &answers, &["bob", "carla"]).refused(1, "doesn't take the request's two days");
 }
 
@@ -188,11 +188,11 @@ fn the_borrower_chooses_the_account_whose_balance_and_transactions_are_shown() {
         "--add --hole account,page --pages 4 --document Transactions --no-uploads",
     );
     let table = desk
-        .answers(&format!("{COLUMNS} count=count filtered=never chosen_by=account"))
+        .answers(&format!("{COLUMNS} count=count filtered=never capped=never chosen_by=account"))
         .replace("table.", "2:table.");
     let fields = format!(
         "--link-by-login --name holder=Bob~Barnes --id account={number} --amount funds=312.40 --set funds.at_least=10 \
-         --set funds.show=true --hold accounts.type,accounts.currency,2:currency --free rest,2:next {table}"
+         --set funds.show=true --hold accounts.type,accounts.currency,2:currency --free rest,funds.headings,2:next {table}"
     );
     desk.draft("/api/accounts", &fields, &["bob", "carla"]).ok();
 
@@ -256,7 +256,7 @@ fn twelve_statements_a_name_and_a_balance_take_one_login() {
         "--add --hole months_ago=page --pages 12 --document Statement",
     );
     let fields = "--name holder=Bob~Barnes --amount funds=312.40 --set funds.at_least=5000 --set holder.request=1 \
-                  --hold 2:accounts.type,2:accounts.currency --free rest";
+                  --hold 2:accounts.type,2:accounts.currency --free rest,2:funds.headings";
     desk.draft("/api/me", fields, &["bob", "carla"]).refused(1, "--link-by-login");
     desk.draft("/api/me", &format!("{fields} --link-by-login"), &["bob", "carla"]).ok();
 

@@ -110,8 +110,10 @@ fn a_draft_of_json_is_closed_and_holds_what_its_samples_share() {
             .replace(r#""city":"Ann""#, r#""city":"Ely""#),
     );
     desk.write("bob.json", &page("Bob", json!({"home": null})));
-    desk.run(&format!("{DRAFT} -o t.json --hold accounts.kind --free beta,rest --keep rest {CUSTOMERS}"))
-        .ok();
+    desk.run(&format!(
+        "{DRAFT} -o t.json --hold accounts.kind --free beta,rest,funds.headings --keep rest {CUSTOMERS}"
+    ))
+    .ok();
     let template: Value = desk.read("t.json").unwrap().parse().unwrap();
     assert_eq!(template["version"], 4);
     assert_eq!(
@@ -135,8 +137,10 @@ fn a_draft_of_json_is_closed_and_holds_what_its_samples_share() {
         assert_eq!(desk.tried(&page("Cy", more), 1)["new_names"], new_names);
     }
     let again = DRAFT.replace("request.json", "t.json");
-    desk.run(&format!("{again} -o u.json --hold accounts.kind --free beta,rest --keep rest {CUSTOMERS}"))
-        .ok();
+    desk.run(&format!(
+        "{again} -o u.json --hold accounts.kind --free beta,rest,funds.headings --keep rest {CUSTOMERS}"
+    ))
+    .ok();
     assert_eq!(desk.read("u.json"), desk.read("t.json"), "drafting anew changes nothing");
 }
 
@@ -247,6 +251,32 @@ fn an_amendment_needs_a_name_that_is_new() {
 }
 
 #[test]
+fn a_check_says_that_older_proofs_need_an_end_for_a_hidden_date() {
+    let desk = Desk::new();
+    for (version, key, value, warns) in [
+        (3, "label", json!("Day"), true),
+        (3, "to", json!("2026-02-01"), false),
+        (3, "show", json!(true), false),
+        (4, "utc_offset", json!("+00:00"), false),
+    ] {
+        let request =
+            json!({"url": "https://bank.test/", "content_type": "application/json", "json": {"on": "{day}"}});
+        let day = json!({"type": "date", "like": "2026-12-31", "from": "2026-01-01", key: value});
+        desk.write(
+            "old.json",
+            &json!({"version": version, "requests": [request], "fields": {"day": day}}).to_string(),
+        );
+        let ran = rig::blindnotary(&desk.0, "template check old.json");
+        assert_eq!(
+            (ran.code, ran.stdout.contains("may lie after the session")),
+            (0, warns),
+            "{key}: {}",
+            ran.stderr
+        );
+    }
+}
+
+#[test]
 fn an_upgraded_template_keeps_its_requests_its_link_and_its_tests() {
     let desk = Desk::new();
     desk.write("old.json", &guides_template());
@@ -315,8 +345,10 @@ fn a_draft_trusts_a_length_only_if_its_author_says_that_it_counts_bytes() {
         desk.write("ann", &response(anns));
         desk.write("bob", &response("70.00,car\r\n80.00,boat\r\n"));
         let debt = "--amount debt=60.00 --set debt.sum_at_most=1000 --set debt.end=fewer_than:50 --set debt.list0=2 --set debt.least=0";
-        let debt =
-            format!("{debt} --free texts --personal {}", &anns[6..10 + usize::from(anns.contains('é'))]);
+        let debt = format!(
+            "{debt} --free texts,debt.filtered --personal {}",
+            &anns[6..10 + usize::from(anns.contains('é'))]
+        );
         desk.run(&format!("draft request.json -o t.json {debt} {more} --response ann --next --response bob"))
     };
     let accented = response("20.00,crêpes\r\n");
@@ -388,7 +420,7 @@ fn an_amendment_is_checked_against_a_page() {
 }
 
 const DRAFT_OF_TWO_PAGES: &str = "draft request.json -o t.json --id owner=10203 --link owner --set owner.pattern=[0-9]{5} --id tx=t1 \
-    --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest,rows.positions,pay.moved \
+    --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest,rows.positions,pay.moved,pay.headings \
     --response ann1.json --response ann2.json --next --response bob1.json --response bob2.json";
 
 /// A desk with `t.json` for a total over two pages. `member` is in each row of the samples' second pages.
@@ -512,7 +544,7 @@ fn an_outline_is_drafted_from_later_pages_too() {
     }
     let draft = |answers: &str| {
         let line = DRAFT_OF_TWO_PAGES.replace("1.json", "1.html").replace("2.json", "2.html");
-        let line = line.replace("rows.positions", "pay.positions,texts");
+        let line = line.replace("rows.positions", "pay.positions,texts").replace(",pay.headings", "");
         desk.run(&line.replacen("--response", &format!("--set pay.list2=2 {answers} --response"), 1))
     };
     let asked = draft("").json(2);

@@ -1,7 +1,7 @@
 //! The items of a list that may be the heading of the rows after them. A row of JSON can't say which heading it is under.
 //!
-//! No form marks a heading, so every item that a proof passes over is doubted, unless the samples
-//! show that it is a row itself.
+//! No form marks a heading. So every item that a proof passes over is doubted, and so is one that counts, if a
+//! free text of its own recurs, as the bank's words do.
 
 use std::{
     cmp::Reverse,
@@ -17,7 +17,7 @@ use crate::{
     Beside, Kind, Pointer, Result,
     check::{Change, Samples},
     interview::{Interview, shortened},
-    totals::{is_figure, without_figures},
+    totals::without_figures,
 };
 
 /// How many wordings of one sort of item a question shows.
@@ -27,7 +27,7 @@ const MAX_WORDINGS: usize = 8;
 type Leaves<'n> = Vec<(String, &'n str)>;
 
 impl Skeleton {
-    /// Asks about each item that doesn't count, and isn't known to be a row.
+    /// Asks about each item that may be a heading.
     pub(super) fn review_headings(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
         let later =
             samples.later.iter().flatten().filter_map(|it| Embedded::find(str::from_utf8(it.0).ok()?));
@@ -47,7 +47,7 @@ impl Skeleton {
             interview.doubt(
                 Beside { other_rows: headings, ..rows },
                 &format!(
-                    "the items that give no {} go unread, so if one is a heading, the rows under it still count",
+                    "if one of these items is a heading, the rows under it still give {}, whatever it says",
                     field.name
                 ),
                 "use a page on which each row says its own kind",
@@ -83,33 +83,18 @@ impl Skeleton {
         let items = Vec::from_iter(lists.iter().map(|list| list.children()));
         let all = || items.iter().flatten().copied().zip(counts.iter().flatten().copied());
         let rows = Rows::new(all(), &self.telling(interview, path, depth));
-
-        let mut doubted = Vec::new();
-        for (items, counts) in items.iter().zip(&counts) {
-            let amounts = items.iter().map(|&item| self.follow(path, depth + 1..path.len(), vec![item]));
-            let amounts = Vec::from_iter(amounts);
-            let sums = Vec::from_iter(amounts.iter().map(|it| added_up(it)));
-            let is_row = |at: usize| {
-                let Some(sum) = sums[at] else { return false };
-                let is_subtotal = || {
-                    let makes = |run: &mut dyn Iterator<Item = &Option<i128>>| {
-                        let mut run = run.flatten().scan(0, |so_far: &mut i128, it| {
-                            *so_far = so_far.saturating_add(*it);
-                            Some(*so_far)
-                        });
-                        run.any(|it| it.unsigned_abs() == sum.unsigned_abs())
-                    };
-                    makes(&mut sums[at + 1..].iter()) || makes(&mut sums[..at].iter().rev())
-                };
-                // A limit shows its author each amount that it leaves out.
-                interview.is_capped(&field.name)
-                    || sum != 0 && rows.has_number_of_its_own(items[at], &amounts[at]) && !is_subtotal()
-                    // A heading above no rows has nothing to add up.
-                    || sum != 0 && !counts[at..].contains(&true) && rows.has_only_usual_keys(items[at])
-            };
-            doubted.extend((0..items.len()).filter(|&at| !counts[at] && !is_row(at)).map(|at| items[at]));
-        }
-        rows.examples(&doubted)
+        let read = self.keys_in_row(path, depth, self.fields.iter().map(|it| &it.1));
+        let is_capped = interview.is_only_capped(&field.name);
+        let is_doubted = |&(item, counts): &(&Node, bool)| match (counts, is_capped) {
+            (true, _) => !is_capped && rows.has_words_of_the_bank(item, &read),
+            // A limit shows its author each amount that it leaves out.
+            (false, true) => {
+                let amounts = self.follow(path, depth + 1..path.len(), vec![item]);
+                !amounts.iter().filter_map(|it| it.text()).any(|it| it.contains(char::is_numeric))
+            }
+            (false, false) => true,
+        };
+        rows.examples(&Vec::from_iter(all().filter(is_doubted).map(|it| it.0)))
     }
 
     /// The first customer's value at `path`.
@@ -136,7 +121,16 @@ impl Skeleton {
             .held
             .iter()
             .filter(|it| it.missing.is_none() && self.own(&it.path).text().is_some_and(is_said));
-        let paths = words.map(|it| &it.1).chain(held.map(|it| &it.path));
+        self.keys_in_row(path, depth, words.map(|it| &it.1).chain(held.map(|it| &it.path)))
+    }
+
+    /// The keys that lead from a row of the list at this `depth` to those of `paths` that are inside it.
+    fn keys_in_row<'p>(
+        &self,
+        path: &[usize],
+        depth: usize,
+        paths: impl Iterator<Item = &'p Vec<usize>>,
+    ) -> Vec<String> {
         let keys = |inner: &Vec<usize>| {
             (depth + 1..inner.len()).fold(String::new(), |name, step| {
                 dotted(&name, self.own(&inner[..step]).members().get(inner[step]).map_or("", |it| &it.0))
@@ -147,27 +141,25 @@ impl Skeleton {
 }
 
 /// What the rows that count have, in all samples.
-struct Rows<'n> {
+struct Rows {
     telling: Vec<String>,
-    /// Their words at each key.
-    words: BTreeSet<(String, String)>,
-    /// How many items have each value at each key.
-    uses: BTreeMap<(String, &'n str), usize>,
+    count: usize,
+    /// How many of them have each wording at each key.
+    words: BTreeMap<(String, String), usize>,
 }
 
-impl<'n> Rows<'n> {
-    fn new(items: impl Iterator<Item = (&'n Node, bool)>, telling: &[String]) -> Self {
-        let mut rows = Self { telling: telling.to_vec(), words: BTreeSet::new(), uses: BTreeMap::new() };
-        for (item, counts) in items {
-            for (key, text) in leaves(item) {
-                rows.words.extend(counts.then(|| (key.clone(), without_figures(text))));
-                *rows.uses.entry((key, text)).or_default() += 1;
-            }
+impl Rows {
+    fn new<'n>(items: impl Iterator<Item = (&'n Node, bool)>, telling: &[String]) -> Self {
+        let mut rows = Self { telling: telling.to_vec(), count: 0, words: BTreeMap::new() };
+        for (item, _) in items.filter(|it| it.1) {
+            rows.count += 1;
+            let words = leaves(item).into_iter().map(|(key, text)| (key, without_figures(text)));
+            BTreeSet::from_iter(words).into_iter().for_each(|it| *rows.words.entry(it).or_default() += 1);
         }
         rows
     }
 
-    /// A line for each wording of the `doubted` items, which starts with the words that no row has. Each sort of item has
+    /// A line for each wording of the `doubted` items, which starts with the words that not every row has. Each sort of item has
     /// its own share of the lines, so nicknames don't crowd a heading out, and a wording that recurs comes first.
     fn examples(&self, doubted: &[&Node]) -> Vec<String> {
         let mut sorts: BTreeMap<Leaves, BTreeMap<String, Vec<&Node>>> = BTreeMap::new();
@@ -177,7 +169,9 @@ impl<'n> Rows<'n> {
                 .iter()
                 .map(|(key, text)| (key.clone(), if self.telling.contains(key) { *text } else { "" }));
             let words = own.iter().map(|(key, text)| (key.clone(), without_figures(text)));
-            let new = words.filter(|it| it.1.contains(char::is_alphabetic) && !self.words.contains(it));
+            let new = words.filter(|it| {
+                it.1.contains(char::is_alphabetic) && self.words.get(it).is_none_or(|&rows| rows < self.count)
+            });
             let wording = String::from_iter(new.map(|it| format!("{} {:?} ", it.0, shortened(&it.1))));
             sorts.entry(sort.collect()).or_default().entry(wording).or_default().push(item);
         }
@@ -192,44 +186,17 @@ impl<'n> Rows<'n> {
         sorts.into_values().flat_map(lines).collect()
     }
 
-    /// Whether `item` says nothing at a key where the rows that count are silent.
-    fn has_only_usual_keys(&self, item: &Node) -> bool {
-        let is_usual = |(key, text): &(String, &str)| {
-            let mut usual = self.words.iter().filter(|it| it.0 == *key);
-            usual.any(|it| is_said(&it.1) || it.1 == without_figures(text))
+    /// Whether `item` has a free text that other rows have too, though not all. Fields have the keys that are `read`.
+    fn has_words_of_the_bank(&self, item: &Node, read: &[String]) -> bool {
+        let is_shared = |(key, text): (String, &str)| {
+            !self.telling.contains(&key)
+                && !read.contains(&key)
+                && is_said(text)
+                && text.contains(char::is_alphabetic)
+                && (2..self.count).contains(&self.words[&(key, without_figures(text))])
         };
-        leaves(item).iter().all(|it| is_usual(it) || !it.1.contains(char::is_alphabetic) || it.1 == "null")
+        leaves(item).into_iter().any(is_shared)
     }
-
-    /// Whether `item` is a row of another kind: it has a number of its own, as an account does, and no word but its kind
-    /// that the rows which count lack.
-    fn has_number_of_its_own(&self, item: &'n Node, amounts: &[&Node]) -> bool {
-        let mut free = leaves(item);
-        free.retain(|(key, text)| {
-            !self.telling.contains(key) && amounts.iter().all(|it| it.text() != Some(text))
-        });
-        let is_number = |leaf: &(String, &str)| {
-            is_figure(leaf.1)
-                && !leaf.1.contains(['.', ',', ' '])
-                && self.uses[leaf] == 1
-                && self.words.iter().any(|it| it.0 == leaf.0)
-        };
-        let is_usual =
-            |(key, text): &(String, &str)| self.words.contains(&(key.clone(), without_figures(text)));
-        free.iter().any(is_number) && free.iter().all(|it| is_number(it) || is_usual(it))
-    }
-}
-
-/// The sum of an item's amounts in hundredths, if it has any. It only tells a subtotal, so any usual spelling will do.
-fn added_up(amounts: &[&Node]) -> Option<i128> {
-    let read = |text: &str| {
-        let fraction = text.rsplit_once(['.', ',']).map_or("", |it| it.1);
-        let decimals = Some(fraction.bytes().take_while(u8::is_ascii_digit).count()).filter(|it| *it < 3);
-        let digits: i128 = text.replace(|c: char| !c.is_ascii_digit(), "").parse().ok()?;
-        let sign = if text.contains(['-', '−', '(']) { -1 } else { 1 };
-        Some(digits.saturating_mul(sign * [100, 10, 1][decimals.unwrap_or(0)]))
-    };
-    amounts.iter().filter_map(|it| read(it.text()?)).reduce(i128::saturating_add)
 }
 
 /// Whether a value is a word or a code. A flag or a blank can't be a row's own kind, and may only lack a title.

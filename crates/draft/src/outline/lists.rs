@@ -106,7 +106,7 @@ impl Writer<'_, '_, '_> {
         let mut row = write(self)?;
         let title = std::mem::replace(&mut self.sites, outer).into_iter().find(|it| it.key.ends_with("text"));
         let takes_all = self.marks_in(runs[0]).any(|mark| self.interview.is_capped(&mark.pointer.name));
-        if !takes_all {
+        if !self.marks_in(runs[0]).any(|mark| self.interview.is_only_capped(&mark.pointer.name)) {
             self.keep_totals_out(&mut row)?;
         }
         let mut kinds = Vec::from_iter(row.kinds());

@@ -182,7 +182,7 @@ impl Outlined {
             }
         }
         let rows = Beside::of_rows(format!("{}.groups", field.name), field.text.clone(), subtotals);
-        if rows.other_rows.is_empty() || interview.is_capped(&field.name) {
+        if rows.other_rows.is_empty() || interview.is_only_capped(&field.name) {
             interview.settle(&rows.name);
             return Ok(());
         }
@@ -237,7 +237,8 @@ impl Meant for Outlined {
             if interview.is_capped(&field.name) {
                 self.review_sections(interview, &freedoms, field)?;
                 self.review_groups(interview, &freedoms, field)?;
-            } else if let Some(words) = words.filter(|it| *it != "none") {
+            }
+            if let Some(words) = words.filter(|it| *it != "none" && !interview.is_only_capped(&field.name)) {
                 rulings::check_total(samples.shape, (&freedoms, &pages), &field.name, words)?;
             }
             self.review_totals(interview, samples, field)?;

@@ -60,8 +60,9 @@ fn a_lists_flag_is_held_as_the_last_page_has_it() {
     let debt =
         "amount debt=10.50; set debt.sum_at_most=99; set debt.end=flag:/more; free rest; free debt.unread";
     let holding = |flag: &str| {
-        let said =
-            format!("id owner=c-11; link owner; set owner.pattern=c-[0-9]+; id next=n2; {debt}; hold {flag}");
+        let said = format!(
+            "id owner=c-11; link owner; set owner.pattern=c-[0-9]+; id next=n2; {debt}; free debt.moved; hold {flag}"
+        );
         draft_file(&file, JSON, &[&pages.each_ref().map(String::as_bytes)], &said)
     };
     for flag in ["more", "more=false"] {

@@ -261,7 +261,7 @@ fn a_limit_can_be_drafted_at_a_bank_with_long_cursors() {
     let pages = [of("10203", "300.50"), of("40506", "7.50")];
     let said = format!(
         "id owner=10203; link owner; set owner.pattern=[0-9]{{5}}; id next={cursor}; amount debt=300.50; \
-         set debt.sum_at_most=1000; set debt.end=cursor; free rest; free debt.unread"
+         set debt.sum_at_most=1000; set debt.end=cursor; free rest; free debt.unread; free debt.moved"
     );
     for mut paging in [json!({}), json!({"longest": 200})] {
         paging["cursor"] = "next".into();

@@ -180,12 +180,40 @@ fn known_issue_a_script_publishes_what_three_samples_share_unconfirmed() {
     drafted(&colleagues(3), &format!("{FUNDS}; confirms some")).doubts("texts", "");
 }
 
-#[test]
-#[should_panic(expected = "All accounts")]
-fn known_issue_a_total_in_words_that_the_author_did_not_name_passes_for_an_account() {
+/// A draft whose author knows some of the words that mark a total.
+fn with_totals() -> crate::Outcome {
     let samples = [table("Main|$6,000.50;Kids|$40.00"), table("Home|$812.25;Trip|$3.10;Spare|$95.00")];
     drafted(&samples, &format!("{FUNDS}; personal Main; set funds.total=Total|Sum"))
-        .judge(&[], &[&table("A|$4,500.00;B|$4,500.00;All accounts|$9,000.00")]);
+}
+
+#[test]
+fn a_prover_picks_no_row_that_adds_up_its_neighbours_whatever_its_words() {
+    let honest = [
+        "A|$9,000.00;B|$9,000.00",
+        "A|$0.00;B|$9,000.00;C|$9,000.00",
+        "A|$4,500.00;B|$4,500.00;C|$9,000.01",
+        "A|$5,000.00;B|$4,500.00;All accounts|$9,500.00",
+    ];
+    let misleading = [
+        "A|$4,500.00;B|$4,500.00;All accounts|$9,000.00",
+        "Together|$9,000.00;A|$4,500.00;B|$0.00;C|$4,500.00",
+        "A|$1.00;B|$4,500.00;C|$4,500.00;Savings|$9,000.00;D|$2.00",
+    ];
+    honest.iter().for_each(|rows| with_totals().judge(&[&table(rows)], &[]));
+    misleading.iter().for_each(|rows| with_totals().judge(&[], &[&table(rows)]));
+}
+
+/// The readers pass over the rows that aren't picked.
+#[test]
+#[should_panic(expected = "a total passes")]
+fn known_issue_a_changed_prover_can_pick_a_total_in_words_that_the_author_did_not_name() {
+    let template = Template::parse(with_totals().text()).unwrap();
+    let (shape, head) = (template.shape().unwrap(), head(crate::HTML));
+    let [unlike, total] =
+        ["$9,000.01", "$9,000.00"].map(|it| table(&format!("A|$4,500.00;B|$4,500.00;All|{it}")));
+    let [unlike, total] =
+        [&unlike, &total].map(|it| [vec![Page { head: &head[..], body: it.as_bytes(), cursor: b"" }]]);
+    assert!(shape.read(&total, &shape.pick(&unlike).unwrap()).is_err(), "a total passes");
 }
 
 #[test]

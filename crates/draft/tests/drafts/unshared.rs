@@ -2,7 +2,8 @@
 
 use crate::{JSON, ONE_REQUEST, draft, draft_responses, head};
 
-const PAY: &str = "word memo=ACME PAYROLL; amount pay=2500.00; set pay.at_least=2000; free rest";
+const PAY: &str =
+    "word memo=ACME PAYROLL; amount pay=2500.00; set pay.at_least=2000; free pay.headings; free rest";
 
 fn json(memo: &str, sum: &str) -> String {
     format!(r#"[{{"memo":"{memo}","sum":"{sum}"}},{{"memo":"GROCER","sum":"-5.00"}}]"#)

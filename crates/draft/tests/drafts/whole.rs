@@ -151,7 +151,7 @@ fn a_list_ends_without_its_cursors_key_only_if_a_samples_does() {
         paged(
             by_cursor(),
             customers,
-            "id next=k3; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=cursor; keep next",
+            "id next=k3; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=cursor; keep next; free debt.moved",
         )
     };
     let (with_key, without) = (of("70809", Some(Value::Null)).to_string(), of("70809", None).to_string());
@@ -169,7 +169,8 @@ fn doubts_see_later_pages() {
     let funds = "amount funds=300.50; set funds.at_least=200; set funds.list2=2";
     paged(3.into(), customers(("Total", "304.50"), Value::Null), funds).doubts("funds.place", "Total");
     paged(3.into(), customers(("d", "7.00"), Value::Null), funds).text();
-    let debt = "id next=k3; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=cursor";
+    let debt =
+        "id next=k3; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=cursor; free debt.moved";
     paged(by_cursor(), customers(("d", "-900.00"), "k3".into()), debt).doubts("debt.offset", "-900.00");
 }
 
@@ -245,7 +246,7 @@ fn under_a_limit_a_skip_has_no_digit_or_is_doubted() {
         .judge(&[&of("Cards", "Loan|$1.00")], &[&of("Mortgage $90,000.00", "Loan|$1.00")]);
     drafted(&samples("3 messages"), &said).doubts("debt.skipped", "<nav>");
     let accepted = drafted(&samples("3 messages"), &format!("{said}; free debt.skipped"));
-    Template::parse(accepted.text()).unwrap().check_faults().unwrap();
+    Template::parse(accepted.text()).unwrap().check_skips().unwrap();
 
     let of = |name: &str| json!({"name": name, "loans": [{"no": "a", "sum": "300.50"}], "cards": []});
     of_json([of("Ann"), of("Bob")], &format!("{OWED}; free cards")).doubts("debt.skipped", "cards");
@@ -260,7 +261,7 @@ fn balances_that_are_added_up_over_several_fetches_are_doubted() {
     };
     drafted("").doubts("funds.moved", "");
     Template::parse(drafted("free funds.moved").text()).unwrap().check_faults().unwrap();
-    drafted("date day=2027-01-08; set day.from=2027-01-01").text();
+    drafted("date day=2027-01-08; set day.from=2027-01-01; free funds.moved").text();
 }
 
 #[test]
@@ -277,6 +278,15 @@ fn a_heading_among_the_rows_of_json_is_doubted() {
 }
 
 #[test]
+fn a_heading_with_an_amount_is_doubted_under_a_floor_though_that_has_a_cap_too() {
+    let row = |view: &str, no: &str, sum: &str| json!({"view": view, "no": no, "sum": sum});
+    let of = |name: &str| json!({"name": name, "items": [row("row", "a7", "300.50"), row("Loans", "", "0.00"), row("row", "b8", "41.00")]});
+    let said = "name holder=Ann; amount funds=300.50; id no=a7; word view=row; set view.skip=Loans; set funds.list2=2; \
+                set funds.sum_at_least=200; set funds.at_most=250000; set funds.end=fewer_than:9; free rest";
+    of_json(["Ann", "Bob"].map(of), said).doubts("funds.headings", "Loans");
+}
+
+#[test]
 fn a_title_that_only_the_first_row_under_it_has_is_doubted() {
     for none in [Value::Null, "".into()] {
         let row = |number: usize, title: Value, sum: &str| json!({"no": number.to_string(), "title": title, "sum": sum});
@@ -289,7 +299,7 @@ fn a_title_that_only_the_first_row_under_it_has_is_doubted() {
 }
 
 #[test]
-fn whatever_a_proof_passes_over_is_doubted_unless_it_is_known_to_be_a_row() {
+fn whatever_a_proof_passes_over_is_doubted() {
     let row = |view: &str, number: usize, title: &str, sum: &str| json!({"view": view, "no": number.to_string(), "title": title, "sum": sum});
     let drafted = |between: &dyn Fn(usize) -> Value, said: &str| {
         let of = |(name, own, sum): (&str, usize, &str)| {
@@ -320,7 +330,8 @@ fn whatever_a_proof_passes_over_is_doubted_unless_it_is_known_to_be_a_row() {
     ];
     for said in ["hold items.view", "word view=account; set view.where=1"] {
         headings.iter().for_each(|heading| drafted(heading, said).doubts("funds.headings", "Loans"));
-        drafted(&|own| row("card", own, "Account", "90.00"), said).text();
+        drafted(&|own| row("account", own, "Account", "90.00"), said).text();
+        drafted(&|own| row("card", own, "Account", "90.00"), &format!("{said}; free funds.headings")).text();
     }
     drafted(&|own| row("account", own, "Loans", "n/a"), "").doubts("funds.headings", "Loans");
 }
@@ -344,12 +355,11 @@ fn with_loans_between(amount: &str, is_in_list: bool) -> Outcome {
 }
 
 #[test]
-fn an_item_with_a_number_of_its_own_is_doubted_if_its_amount_is_zero_or_a_subtotal() {
+fn an_item_with_a_number_of_its_own_is_doubted_whatever_its_amount() {
     for is_in_list in [false, true] {
-        for amount in ["0.00", "41.25", "1041.25", "-1,041.25", "812.25"] {
+        for amount in ["0.00", "41.25", "1041.25", "-1,041.25", "812.25", "1041.00", "90.00"] {
             with_loans_between(amount, is_in_list).doubts("funds.headings", "Loans");
         }
-        with_loans_between("90.00", is_in_list).text();
     }
 }
 
@@ -364,13 +374,6 @@ fn a_heading_whose_amount_is_in_an_inner_list_is_doubted() {
 }
 
 #[test]
-#[should_panic(expected = "a heading passes for a row")]
-fn known_issue_a_heading_with_a_number_and_an_amount_of_its_own_is_not_doubted() {
-    let rounded_subtotal = with_loans_between("1041.00", false);
-    assert!(!matches!(rounded_subtotal, Outcome::Wrote(_)), "a heading passes for a row");
-}
-
-#[test]
 fn groups_of_json_that_every_sample_has_are_doubted_whether_their_titles_are_held_or_free() {
     let group = |title: &str, sum: &str| json!({"title": title, "items": [{"no": "a", "sum": sum}]});
     let samples = ["Ann", "Bob"]
@@ -382,27 +385,26 @@ fn groups_of_json_that_every_sample_has_are_doubted_whether_their_titles_are_hel
 }
 
 #[test]
-#[should_panic(expected = "Loans")]
-fn known_issue_a_heading_that_differs_from_a_row_only_in_free_text_is_not_doubted() {
+fn a_heading_that_differs_from_a_row_only_in_free_text_is_doubted() {
     let of = |name: &str, rows: [(&str, &str); 3]| json!({"name": name, "items": rows.map(|(nick, sum)| json!({"nick": nick, "sum": sum}))});
-    let samples = [
-        of("Ann", [("Roof", "300.50"), ("Loans", "0.00"), ("Car", "41.00")]),
-        of("Bob", [("Trip", "812.25"), ("Loans", "0.00"), ("Boat", "77.00")]),
-    ];
-    let debtor = of("Cy", [("Kids", "1.00"), ("Loans", "0.00"), ("House", "900.00")]);
-    of_json(
-        samples,
-        "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; free rest",
-    )
-    .judge(&[], &[&debtor.to_string()]);
+    let drafted = |[one, other]: [&str; 2]| {
+        let samples = [
+            of("Ann", [("Roof", "300.50"), (one, "0.00"), ("Car", "41.00")]),
+            of("Bob", [("Trip", "812.25"), (other, "0.00"), ("Boat", "77.00")]),
+        ];
+        of_json(
+            samples,
+            "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; free rest",
+        )
+    };
+    drafted(["Loans", "Loans"]).doubts("funds.headings", "Loans");
+    drafted(["Kids", "Gifts"]).text();
 }
 
 #[test]
-#[should_panic(expected = "a balance passes for a payment")]
-fn known_issue_balances_with_a_date_are_added_up_over_several_fetches_unasked() {
+fn amounts_with_a_date_may_be_balances_too() {
     let of =
         |id: &str| json!({"id": id, "accounts": [{"no": "a7", "asOf": "2027-01-08", "balance": "300.50"}]});
     let said = "id row=a7; amount funds=300.50; set funds.sum_at_least=5000; date day=2027-01-08; set day.from=2027-01-01";
-    let outcome = paged(3.into(), [vec![of("10203")], vec![of("40506")]], said);
-    assert!(!matches!(outcome, Outcome::Wrote(_)), "a balance passes for a payment");
+    paged(3.into(), [vec![of("10203")], vec![of("40506")]], said).doubts("funds.moved", "");
 }

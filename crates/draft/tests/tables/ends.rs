@@ -1,6 +1,7 @@
 //! A sign of a list's end counts only if the samples have shown it to work.
 
 use blindnotary_draft::{Kind, Pointer};
+use blindnotary_shape::whole::Tally;
 use serde_json::Value;
 
 use super::*;
@@ -41,8 +42,12 @@ fn debts(rows: usize, mut keys: Value) -> String {
     keys.to_string()
 }
 
-/// Drafts a limit on all debts, whose list has this `end`.
+/// Drafts a limit on all debts, whose list has this `end`, at a bank that keeps no filter.
 fn limit(samples: &[String], end: &str) -> Result<Template, Refusal> {
+    limit_with(samples, end, "free loans.filtered; free debt.moved")
+}
+
+fn limit_with(samples: &[String], end: &str, said: &str) -> Result<Template, Refusal> {
     let first: Value = samples[0].parse().unwrap();
     let pointer = |name: &str, kind, text: &Value| Pointer {
         name: name.into(),
@@ -63,12 +68,13 @@ fn limit(samples: &[String], end: &str) -> Result<Template, Refusal> {
     finish(
         draft,
         samples,
-        &answers(&format!("set debt.sum_at_most=1000; set debt.end={end}; set debt.list2=2; free rest")),
+        &answers(&format!(
+            "set debt.sum_at_most=1000; set debt.end={end}; set debt.list2=2; free rest; {said}"
+        )),
     )
 }
 
-/// The end of a list at a bank that keeps no filter.
-const COUNT: &str = "count:/count; free loans.filtered";
+const COUNT: &str = "count:/count";
 
 #[test]
 fn a_hidden_list_is_whole_only_below_a_length_that_a_sample_had() {
@@ -91,19 +97,18 @@ fn a_hidden_lists_count_must_have_passed_its_page() {
     judge(&limit(&[page(2, 2), page(4, 6)], COUNT).unwrap(), &page(4, 4)).unwrap();
 }
 
-#[test]
-fn a_count_ends_a_limits_list_only_if_the_bank_keeps_no_filter() {
-    let samples = [(2, 2), (4, 6)].map(|(rows, count)| debts(rows, json!({"count": count})));
-    assert_refused(limit(&samples, "count:/count"), "loans.filtered");
-    limit(&samples, COUNT).unwrap();
-}
-
 /// A list that a filter has shortened has the bytes of a short one.
 #[test]
-#[should_panic(expected = "nobody was asked about filters")]
-fn known_issue_a_limit_whose_list_ends_without_a_count_is_drafted_unasked_about_filters() {
-    let samples = [2, 4].map(|rows| debts(rows, json!({})));
-    assert!(limit(&samples, "fewer_than:50").is_err(), "nobody was asked about filters");
+fn a_limit_is_drafted_only_if_the_bank_keeps_no_filter_whatever_ends_its_list() {
+    for (end, keys) in [
+        (COUNT, [json!({"count": 2}), json!({"count": 6})]),
+        ("fewer_than:50", [json!({}), json!({})]),
+        ("cursor", [json!({"next": "loan-8812"}), json!({"next": "loan-4471"})]),
+    ] {
+        let samples = [debts(2, keys[0].clone()), debts(4, keys[1].clone())];
+        assert_refused(limit_with(&samples, end, "free debt.moved"), "?loans.filtered?");
+        limit(&samples, end).unwrap();
+    }
 }
 
 #[test]
@@ -160,14 +165,13 @@ fn a_hidden_total_over_pages_is_asked_about_ids_that_may_be_positions() {
     drafted([["t-4471", "t-8812"], ["t-1130", "t-9027"]]).unwrap();
 }
 
-/// The bank cuts its list at four rows, which only a draft could have noticed.
 #[test]
-#[should_panic(expected = "a cut list passes")]
-fn known_issue_a_written_template_can_overstate_the_size_of_a_page() {
+fn a_limit_that_was_written_without_a_draft_needs_its_authors_word_on_its_end() {
     let page = |rows| debts(rows, json!({}));
     let mut file: Value = limit(&[page(2), page(4)], "fewer_than:50").unwrap().to_json().parse().unwrap();
-    file["requests"][0]["lists"]["/loans"]["end"]["fewer_than"] = 50.into();
-    assert!(judge(&Template::parse(&file.to_string()).unwrap(), &page(4)).is_err(), "a cut list passes");
+    file["requests"][0].as_object_mut().unwrap().remove("no_missing_rows").unwrap();
+    let faults = Template::parse(&file.to_string()).unwrap().check_faults().unwrap_err();
+    assert!(faults.to_string().contains("no_missing_rows"), "{faults}");
 }
 
 #[test]
@@ -184,7 +188,7 @@ fn a_list_of_statements_can_be_drafted_to_end_their_series() {
     let pointers = [("holder", Kind::Name, "Ann"), ("file", Kind::Id, "Ann-4711")];
     let pointers = pointers.map(|(name, kind, text)| Pointer { name: name.into(), kind, text: text.into() });
     let draft = Draft::new(&file.to_string(), pointers.into(), None, NOW_MS).unwrap();
-    let said = answers("set file.end=fewer_than:50; set file.list2=2; free rest");
+    let said = answers("set file.end=fewer_than:50; set file.list2=2; free rest; free files.filtered");
     let template = finish(draft, &[list("Ann", 2), list("Bob", 9)], &said).unwrap();
     assert!(template.shape().unwrap().fields().any(|it| it.name == "file" && !it.is_picked));
 }
@@ -210,6 +214,52 @@ fn an_export_that_the_bank_may_cap_is_whole_only_below_the_longest_sample() {
         assert!(report(&template, &page(4)).unwrap().whole);
         assert_refused(report(&template, &page(10)), "there may be more");
         assert!(report(&drafted("capped=never").unwrap(), &page(10)).unwrap().whole);
+    }
+}
+
+#[test]
+fn a_search_on_several_pages_that_the_bank_may_cap_is_whole_only_below_the_longest_sample() {
+    let tally = |&rows: &usize| Tally {
+        request: 0,
+        place: "/requests/0/table".to_owned(),
+        rows,
+        count: Some(12),
+        cursor: None,
+        is_outer: false,
+        skips: false,
+        ids: Vec::new(),
+    };
+    let tallies = [&[5, 5, 2][..], &[3]].map(|pages| Vec::from_iter(pages.iter().map(tally)));
+    let url = "https://bank.example/tx?from=2026-11-01&to=2026-11-30&page={{page}}";
+    let file = json!({"version": 4, "requests": [{"url": url, "pages": 3, "document": "Transactions"}]});
+    let settled = |said: &str| {
+        let responses = [7000, 8000].map(|first| {
+            let mut page: Value = payments(3, 5).parse().unwrap();
+            (0..3).for_each(|row| page["rows"][row]["ref"] = (first + row).to_string().into());
+            page["of"] = first.into();
+            response(&page.to_string())
+        });
+        let mut draft = Draft::new(&file.to_string(), Vec::new(), None, NOW_MS).unwrap();
+        let usual = answers(&format!("{USUAL}; id=ref; count=count; account=of; no_payments=none"));
+        draft.shape(0, &responses.each_ref().map(|it| Sample::from(page(it))), &usual).unwrap();
+        draft.settle_ends(&tallies, &answers(said)).unwrap().map_err(|it| names(&it))?;
+        Ok(draft.unbounded().unwrap().to_json().parse::<Value>().unwrap()["requests"][0]["table"]["fewer_than"].take())
+    };
+    assert_refused(settled(""), "?table.capped?");
+    assert_eq!([settled("capped=maybe"), settled("capped=never")], [Ok(12.into()), Ok(Value::Null)]);
+}
+
+/// A filter can hide a loan and the bet that it paid for, and leave every balance true.
+#[test]
+fn balances_make_a_table_whole_only_if_the_bank_keeps_no_filter() {
+    let page = |rows: usize| {
+        let mut page: Value = payments(rows, 0).parse().unwrap();
+        (page["count"], page["end"]) = ("0.00".into(), format!("{}.00", 900 * rows - 1600).into());
+        page.to_string()
+    };
+    for (answer, is_whole) in [("maybe", false), ("never", true)] {
+        let said = format!("no_payments=none; opening=count; closing=end; filtered={answer}");
+        assert_eq!(report(&draft(&[page(2), page(5)], &said).unwrap(), &page(3)).unwrap().whole, is_whole);
     }
 }
 

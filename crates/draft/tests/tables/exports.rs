@@ -275,3 +275,25 @@ fn only_a_balance_before_it_confirms_a_refund_among_the_debits() {
     );
     assert_refused(report(&template, &file("02,Fee,-500.00,,10.00 / 03,Pay,,900.00,910.00")), "another sign");
 }
+
+#[test]
+fn a_fee_that_was_zero_in_every_sample_is_in_no_false_total() {
+    let file = |fee: &str| {
+        csv(&format!(
+            "Date,Text,Amount,Fee / 02,Pay #,900.00,0.00 / 14,Rent,-700.00,0.00 / 15,Wire,-10.00,{fee}"
+        ))
+    };
+    let drafted =
+        |fee: &str, said: &str| draft(&samples(&file(fee)), &format!("{PLAIN}; status=none; {said}"));
+    for said in ["amount=Amount+Fee", "debit=Fee", "free Fee"] {
+        assert_refused(drafted("0.00", said), "zero in every sample");
+    }
+    assert_refused(drafted("", "free Fee"), "zero in every sample");
+    let held = drafted("0.00", "").unwrap();
+    assert_eq!(totals(&held, &file("0.00")), "900.00 in, 710.00 out");
+    assert!(report(&held, &file("1.50")).is_err());
+    assert_eq!(
+        totals(&drafted("1.50", "debit=Fee; out=700|11.50").unwrap(), &file("2.00")),
+        "900.00 in, 712.00 out"
+    );
+}

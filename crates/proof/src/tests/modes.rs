@@ -298,20 +298,25 @@ fn a_request_in_two_records_is_taken_only_if_it_is_cut_in_its_head_and_the_marke
     }
 }
 
-/// A server that takes each read for a request answers the cut head, and then the rest in the marker's place.
+/// A server that takes each read for a request may answer the cut head as a POST without a body.
 #[test]
-#[should_panic(expected = "a padded request may be cut")]
-fn known_issue_a_padded_request_can_be_cut_before_a_header_that_chooses_the_page() {
+#[should_panic(expected = "a body may be dropped")]
+fn known_issue_a_padded_post_can_be_cut_before_its_body() {
     let start =
-        format!("GET /api/accounts HTTP/1.1\r\nHost: harbor.test\r\nCookie: s={}\r\n", "x".repeat(16_300));
-    let request = format!(
-        "{start}Accept-Language: en-US\r\nAccept: application/json\r\n\r\n{}",
-        crate::marker("harbor.test")
-    );
-    let answers = [&ok("", b"1")[..], b"HTTP/1.1 400 Bad Request\r\n\r\n"].concat();
+        format!("POST /api/accounts HTTP/1.1\r\nHost: harbor.test\r\nCookie: s={}\r\n", "x".repeat(16_300));
+    let request = format!("{start}Content-Length: 15\r\n\r\na=1&type=credit{}", crate::marker("harbor.test"));
+    let page = ok("Content-Type: application/json\r\n", b"[1]");
+    let answers = [&page[..], b"HTTP/1.1 400 Bad Request\r\n\r\n"].concat();
     let world = World::in_mode(Mode::default(), "");
-    let proved = world.prove(&cut_in_two(&world, (&request, &answers), start.len()), &Disclosure::body());
-    assert!(proved.is_err(), "a padded request may be cut");
+    let (proof, _) =
+        cut_in_two(&world, (&request, &answers), start.len()).disclose(&Disclosure::body()).unwrap();
+    let mut policy = crate::Policy::url(world.trust.clone(), "https://harbor.test/api/accounts").unwrap();
+    policy.roots = world.roots.clone();
+    if let crate::Form::Url(page) = &mut policy.form {
+        (page.method, page.body) = ("POST".to_owned(), crate::ExpectedBody::Any);
+        page.allow_headers = vec!["Cookie".to_owned()];
+    }
+    assert!(crate::verify(&proof, &policy, world.now_ms).is_err(), "a body may be dropped");
 }
 
 #[test]

@@ -279,3 +279,12 @@ fn a_range_of_utf16_is_read_as_that_though_its_byte_order_mark_was_not_asked_for
     assert_field(&world, &capture, "bytes:2-8", "\u{6f4e}\u{6420}\u{6265}");
     assert_field(&world, &world.page("text/plain", "> No debt."), "bytes:2-8", "No deb");
 }
+
+#[test]
+fn a_range_of_utf16_from_an_odd_offset_has_only_the_pages_own_characters() {
+    let world = World::new();
+    // One byte on, these characters spell "No".
+    let capture = world.page("text/plain", b"\xff\xfe\x00N\x00o\x00\x4e");
+    assert_field(&world, &capture, "bytes:3-8", "\u{fffd}\u{6f00}\u{4e00}");
+    assert_field(&world, &capture, "bytes:3-7", "\u{fffd}\u{6f00}\u{fffd}");
+}

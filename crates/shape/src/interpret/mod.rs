@@ -4,6 +4,7 @@ mod departure;
 mod offers;
 mod picks;
 mod rows;
+mod totals;
 mod value;
 pub mod walk;
 

@@ -55,7 +55,8 @@ impl Shape {
 
     /// Like [`Shape::pick`], but it takes no row whose link or other id differs from the one that `ids` has by its name.
     pub fn pick_for(&self, pages: &Pages, ids: &BTreeMap<String, String>) -> Result<Vec<Pick>, Unmet> {
-        let matched = self.match_pages(pages, None)?;
+        let mut matched = self.match_pages(pages, None)?;
+        self.drop_totals(pages, &mut matched);
         let is_read_by_picks = self.frozen().next().is_some();
         let attempt = |with_new_names: bool| {
             let picks = self.choose(&matched, with_new_names, ids);

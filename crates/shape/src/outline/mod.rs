@@ -212,6 +212,23 @@ impl Outline {
         }
         lists.into_iter().collect()
     }
+
+    /// Those of [`Outline::fields_by_list`] in whose rows some words keep a row from counting, and no slot has digits.
+    pub(crate) fn lists_with_barred_words(&self) -> Vec<(usize, BTreeSet<usize>)> {
+        let bars_words = |kind: &Sequence| {
+            let parts = Vec::from_iter(
+                kind.descendants().into_iter().filter_map(|it| it.token()).flat_map(|it| &it.parts),
+            );
+            let has = |slot: &str| parts.iter().any(|it| it.written.contains(slot));
+            kind.holds.counts && has("{text but ") && !has("{digits")
+        };
+        let lists = self.written.root.descendants().into_iter().filter_map(|node| match &node.form {
+            Form::Rows { list, kinds, .. } => list.filter(|_| kinds.iter().any(bars_words)),
+            _ => None,
+        });
+        let lists = BTreeSet::from_iter(lists);
+        self.fields_by_list().into_iter().filter(|it| lists.contains(&it.0)).collect()
+    }
 }
 
 impl Shape {

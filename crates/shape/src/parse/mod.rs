@@ -64,6 +64,7 @@ impl Shape {
             held: Vec::new(),
             text,
             has_one_login: false,
+            spares_link: false,
             has_tests: true,
             veil: Default::default(),
             charset: None,

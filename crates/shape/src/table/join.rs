@@ -122,7 +122,8 @@ impl Table {
             (fetch.is_chosen, Gap::Chosen),
             (pages.iter().any(|page| page.count != first.count), Gap::Counts),
             (stated != found, Gap::Count { stated, found }),
-            (by_cursor && last.cursor.is_some(), Gap::GoesOn),
+            // A count may be that of one page. Without such a flag, even a last page may have a cursor.
+            ((by_cursor || self.page.has(Role::HasMore)) && last.cursor.is_some(), Gap::GoesOn),
             (is_numbered, Gap::Numbered),
             (
                 self.is_partial
@@ -151,24 +152,27 @@ fn holding<const N: usize>(checks: [(bool, Gap); N]) -> impl Iterator<Item = Gap
 /// of its payment, so an id alone says nothing.
 fn drop_repeats(pages: &mut [TablePage]) -> Vec<Gap> {
     let (mut has_repeat, mut has_twins) = (false, false);
-    for index in 1..pages.len() {
-        let (earlier, [page, ..]) = pages.split_at_mut(index) else { break };
-        let earlier =
-            Vec::from_iter(earlier.iter().flat_map(|page| &page.rows).filter(|row| row.id.is_some()));
-        let cells = BTreeSet::from_iter(earlier.iter().map(|row| &row.cells));
-        let payments = earlier.iter().filter(|row| row.kind == RowKind::Payment);
-        let payments = BTreeSet::from_iter(payments.map(|row| (&row.id, row.date, row.amount)));
-        let others =
-            BTreeSet::from_iter(earlier.iter().filter(|it| it.kind != RowKind::Payment).map(|it| &it.id));
-        page.rows.retain(|row| {
+    let (mut cells, mut payments, mut others) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let mut repeats = Vec::new();
+    for (earlier, page) in pages.iter().zip(pages.iter().skip(1)) {
+        for row in earlier.rows.iter().filter(|row| row.id.is_some()) {
+            cells.insert(&row.cells);
+            match row.kind {
+                RowKind::Payment => payments.insert((&row.id, row.date, row.amount)),
+                _ => others.insert(&row.id),
+            };
+        }
+        for row in &page.rows {
             let is_repeat = row.id.is_some() && cells.contains(&row.cells);
             let is_payment = row.kind == RowKind::Payment;
             // Such a row adds nothing to a total, but could fill the place of a payment in the count.
             has_repeat |= is_repeat || !is_payment && others.contains(&row.id);
             has_twins |= !is_repeat && is_payment && payments.contains(&(&row.id, row.date, row.amount));
-            !is_repeat
-        });
+            repeats.push(is_repeat);
+        }
     }
+    let mut repeats = repeats.into_iter();
+    pages.iter_mut().skip(1).for_each(|page| page.rows.retain(|_| repeats.next() == Some(false)));
     Vec::from_iter(holding([(has_twins, Gap::Twins), (has_repeat, Gap::SameRow)]))
 }
 

@@ -145,6 +145,11 @@ impl Table {
         self.page.has(Role::Opening)
     }
 
+    /// Whether it has those, or a running balance. A row that is missing between two others then shows.
+    pub fn has_any_balance(&self) -> bool {
+        self.has_balances() || self.row.has(Role::Balance)
+    }
+
     fn has_count(&self) -> bool {
         self.page.has(Role::Count)
     }

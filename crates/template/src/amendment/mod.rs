@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use self::pattern::{DIGITS, TEXT};
-use crate::{MAX_TEMPLATE, Request, claims::hash_without_assurances, template::Template};
+use crate::{MAX_TEMPLATE, Request, template::Template};
 
 /// Changes that a template's proofs may have and still be valid.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,8 +92,7 @@ impl Amendment {
     /// former can add a server's key.
     pub fn check(&self, template: &Template, online_keys: &[PublicKey]) -> Result<()> {
         let refused = |problem: &str| Kind::Usage.error(problem).because("amendment");
-        let hashes = [template.signed_hash(), hash_without_assurances(template.signed_members())];
-        if !hashes.map(hex::encode).contains(&self.amends) {
+        if template.earlier_hashes().all(|it| hex::encode(it) != self.amends) {
             return Err(refused("the amendment is for another template"));
         }
         let Signed { key, value } = &self.signature;

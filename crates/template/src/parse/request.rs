@@ -44,8 +44,16 @@ const KEYS: &[&str] = &[
 /// The keys with which versions 1 and 2 say what the page holds.
 const SELECTING_KEYS: &[&str] = &["fields", "neighbours"];
 /// The keys that only version 3 has.
-const KEYS_SINCE_3: &[&str] =
-    &["visit", "renew", "own_keys", "tls", "hello", "no_skipped_debts", "allow_moved_funds"];
+const KEYS_SINCE_3: &[&str] = &[
+    "visit",
+    "renew",
+    "own_keys",
+    "tls",
+    "hello",
+    "no_skipped_debts",
+    "allow_moved_funds",
+    "no_missing_rows",
+];
 /// Headers that the prover writes itself, or can't send.
 const RESERVED: &[&str] = &["host", "content-length", "connection", "accept-encoding", "transfer-encoding"];
 
@@ -124,6 +132,7 @@ pub(super) fn read(
         allow_unreadable_date,
         refuses_others: object.flag("refuses_others", mistakes).unwrap_or(false),
         no_skipped_debts: object.flag("no_skipped_debts", mistakes).unwrap_or(false),
+        no_missing_rows: object.flag("no_missing_rows", mistakes).unwrap_or(false),
         allow_moved_funds: object.flag("allow_moved_funds", mistakes).unwrap_or(false),
         length_counts_bytes: object.flag("length_counts_bytes", mistakes).unwrap_or(false),
         is_fragment: object.flag("fragment", mistakes).unwrap_or(false),

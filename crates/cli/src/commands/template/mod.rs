@@ -204,10 +204,17 @@ fn advice(template: &Template, path: &Path) -> String {
         " Run `template try`: pages that release 0.4.0 accepted may now need `depth` or `other_amounts`.";
     let stored = template.check_format_5().err();
     let stored = stored.map(|doubts| format!(" Any stored proofs of format 5 are only genuine: {doubts}."));
+    let future = template.maybe_future_before_format_7(crate::now().as_millis() as u64).map(|name| {
+        format!(
+            " Proofs that release 0.5.0 or an earlier one makes are only genuine, since `{name}` may lie after the session. \
+             Give it a `to` that is an input, and fill that with the day of each application."
+        )
+    });
     let parts = [
         (!obstacles.is_empty()).then_some(genuine),
         Some(advice_if_open(template)),
         stored,
+        future,
         is_stricter.then(|| trial.to_owned()),
         (template.version() < 4).then_some(upgrade),
     ];

@@ -223,6 +223,7 @@ fn an_amount_is_reported_with_the_words_that_every_such_row_has_unless_an_edit_m
 fn no_amendment_covers_a_figure_beside_a_list_of_all() {
     let mut template = of_html("<h1>{holder}</h1><ul>{rows debts}<li>{debt}</li>{end}</ul><p>Goodbye</p>");
     template["requests"][0]["lists"] = json!({"debts": {"take": "all", "most": 3, "end": {"fewer_than": 4}}});
+    template["requests"][0]["no_missing_rows"] = true.into();
     template["fields"]["debt"] = json!({"type": "amount", "like": "1234.56", "sum_at_most": "100"});
     let mut office = Office::new(&template);
     let mut proof_with = |note: &str| {
@@ -302,6 +303,7 @@ fn no_change_of_json_hides_a_debt_or_ends_its_list() {
     let mut template = of_request(request("/me", skeleton));
     template["requests"][0]["lists"] =
         json!({"/loans": {"take": "all", "most": 3, "end": {"fewer_than": 9}}});
+    template["requests"][0]["no_missing_rows"] = true.into();
     template["fields"]["debt"] = json!({"type": "amount", "like": "1234.56", "sum_at_most": "100"});
     template["fields"]["kind"] = json!({"type": "word", "take": ["LOAN"], "skip": ["SAVINGS"]});
     let plain = r#"{"name":"Ann Archer","cards":[],"loans":[{"type":"LOAN","owed":12.00}]}"#;

@@ -1,5 +1,7 @@
 //! Templates that were written by hand, and leave open what could contradict their claim.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use super::*;
 
 /// `valid`, or the reason why the proof is only genuine. `template check` must agree.
@@ -14,7 +16,7 @@ fn verdict(loan: &Loan) -> &'static str {
 fn a_limit_beside_a_part_that_is_skipped_needs_its_authors_word() {
     let judged = |content_type: &str, mut request: Value, body: &str, is_said: bool| {
         (request["url"], request["content_type"]) = ("https://harbor.test/".into(), content_type.into());
-        request["no_skipped_debts"] = is_said.into();
+        (request["no_skipped_debts"], request["no_missing_rows"]) = (is_said.into(), true.into());
         let fields = json!({"debt": {"type": "amount", "like": "1234.56", "sum_at_most": "1000"}});
         let mut loan = Loan::new(&json!({"version": 4, "requests": [request], "fields": fields}));
         let response = ok(&format!("Content-Type: {content_type}\r\n"), body.as_bytes());
@@ -66,11 +68,14 @@ fn amounts_without_a_date_count_over_several_fetches_only_if_their_author_allows
 }
 
 #[test]
-fn a_floor_can_be_moved_beside_a_cap_and_as_an_input_from_zero() {
+fn an_amount_can_be_moved_whatever_a_proof_says_of_it() {
     for (bounds, is_movable) in [
         (json!({"at_least": "5000", "at_most": "10000000"}), true),
         (json!({"at_least": "{{least}}"}), true),
-        (json!({"at_least": "0", "at_most": "5000"}), false),
+        (json!({"at_most": "5000"}), true),
+        (json!({"at_least": "-5000"}), true),
+        (json!({"show": true}), true),
+        (json!({}), false),
     ] {
         let mut field = bounds.clone();
         (field["type"], field["like"]) = ("amount".into(), "1234".into());
@@ -91,10 +96,17 @@ fn an_assurance_counts_only_in_the_lenders_copy_and_needs_no_new_proof() {
     limit["lists"] = json!({"/loans": {"take": "all", "most": 4, "end": {"fewer_than": 50}}});
     let limit = json!({"version": 4, "holes": {"token": "random"}, "requests": [limit],
         "fields": {"debt": {"type": "amount", "like": "1234", "sum_at_most": "1000"}}});
+    let assuring = |key: &str| {
+        let mut limit = limit.clone();
+        limit["requests"][0][key] = true.into();
+        limit
+    };
+    let debts = vec![r#"{"loans":[{"owed":12}],"messages":[]}"#.to_owned()];
     let mut paged = income();
     paged["version"] = 4.into();
     for (plain, key, reason, pages) in [
-        (limit, "no_skipped_debts", "partial", vec![r#"{"loans":[{"owed":12}],"messages":[]}"#.to_owned()]),
+        (assuring("no_missing_rows"), "no_skipped_debts", "partial", debts.clone()),
+        (assuring("no_skipped_debts"), "no_missing_rows", "partial", debts),
         (paged, "allow_moved_funds", "window", [1, 2].map(|id| statement("c-17", &[(id, 5000)])).into()),
     ] {
         let mut assured = plain.clone();
@@ -120,19 +132,64 @@ fn an_assurance_counts_only_in_the_lenders_copy_and_needs_no_new_proof() {
     }
 }
 
-/// The readers of stored proofs spare a `unique` link the rule against one repeated digit.
 #[test]
-#[should_panic(expected = "a placeholder pairs two people")]
-fn known_issue_a_placeholder_pairs_two_logins_under_a_link_that_is_called_unique() {
+fn a_limit_goes_on_to_no_page_by_a_cursor_that_can_only_be_a_position() {
+    let mut limit =
+        request("/loans", json!({"of": "{owner}", "loans": [{"owed": "{debt}"}], "next": "{next}"}));
+    limit["lists"] = json!({"/loans": {"take": "all", "most": 4, "end": {"cursor": true}}});
+    limit["pages"] = json!({"most": 2, "cursor": "next", "url": "https://harbor.test/loans?after={{next}}"});
+    ["no_missing_rows", "no_uploads", "allow_moved_funds"].iter().for_each(|key| limit[key] = true.into());
+    let limit = json!({"version": 4, "link": "owner", "holes": {"token": "random"}, "requests": [limit], "fields": {
+        "owner": income()["fields"]["owner"], "debt": {"type": "amount", "like": "1234", "sum_at_most": "1000"}}});
+    let of = |next: Value| page(&json!({"of": "c-17", "loans": [{"owed": 12}], "next": next}).to_string());
+    for (cursor, expected) in [("2", Some("partial")), ("100", Some("partial")), ("l-4471", None)] {
+        let (mut loan, responses) = (Loan::new(&limit), [of(cursor.into()), of(Value::Null)]);
+        loan.fetch(&[0], &responses[0]).values.set("next", cursor);
+        assert_eq!(loan.fetch(&[1], &responses[1]).prove().err().map(|it| it.reason.unwrap()), expected);
+        let mut pages = crate::Pages::new(&loan.template).unwrap();
+        (0..2).for_each(|index| pages.add_saved(index, responses[index].as_bytes()).unwrap());
+        assert_eq!(pages.trial(None).reason, expected);
+    }
+}
+
+#[test]
+fn no_placeholder_pairs_two_logins_under_a_link_that_is_called_unique() {
     let mut template = json!({"version": 4, "link": "owner", "requests": [
         request("/me", json!({"id": "{owner}", "name": "{holder}"})),
         request("/funds", json!({"of": "{owner}", "balance": "{funds}"})),
     ], "fields": funds()["fields"]});
     template["fields"]["owner"] = json!({"type": "id", "pattern": "c-[0-9]{4}-[0-9]{4}", "unique": true});
     template["requests"][1]["headers"]["Authorization"] = "Bearer {{other}}".into();
-    let mut loan = Loan::new(&template);
-    loan.values.set("other", "Hs7dK2mQ9xW4vB6nT3pZ");
-    loan.fetch(&[0], &page(r#"{"id":"c-9999-9999","name":"Eve"}"#));
-    loan.fetch(&[1], &page(r#"{"of":"c-9999-9999","balance":70000}"#));
-    assert!(loan.prove().is_err(), "a placeholder pairs two people");
+    for (owner, is_own) in [("c-9999-9999", false), ("c-9999-9998", true)] {
+        let mut loan = Loan::new(&template);
+        loan.values.set("other", "Hs7dK2mQ9xW4vB6nT3pZ");
+        loan.fetch(&[0], &page(&json!({"id": owner, "name": "Ann Archer"}).to_string()));
+        loan.fetch(&[1], &page(&json!({"of": owner, "balance": 70000}).to_string()));
+        assert_eq!([loan.prove().is_ok(), loan.lie(|_| {}).is_ok()], [is_own; 2]);
+
+        // A proof with the readers of release 0.6.0 opens, whoever made it.
+        let lenders = loan.template.clone();
+        loan.template = lenders.sparing_link().unwrap();
+        let stored = loan.forge(&loan.blind_plan());
+        loan.template = lenders;
+        assert_eq!(reason(loan.verify(&stored)), "link");
+        verify(&stored, &Policy { inspect: true, ..loan.policy() }, loan.world.now_ms).unwrap();
+    }
+}
+
+/// Two servers of the bank's have clocks that differ.
+#[test]
+fn a_trial_refuses_pages_whose_dates_no_proof_may_have() {
+    for (apart_ms, expected) in [(120_000, Some("window")), (2000, None)] {
+        let mut loan = Loan::new(&income());
+        let responses = [(1, apart_ms), (2, 0)].map(|(id, ago_ms)| {
+            let date =
+                httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_millis(loan.world.now_ms - ago_ms));
+            page_with(&format!("Date: {date}\r\n"), &statement("c-17", &[(id, 5000)]))
+        });
+        let proved = loan.fetch(&[0], &responses[0]).fetch(&[1], &responses[1]).prove();
+        let mut pages = crate::Pages::new(&loan.template).unwrap();
+        (0..2).for_each(|index| pages.add_saved(index, responses[index].as_bytes()).unwrap());
+        assert_eq!([proved.err(), pages.check_dates().err()].map(|it| it?.reason), [expected; 2]);
+    }
 }

@@ -57,6 +57,40 @@ fn a_body_that_only_the_close_ends_needs_close_notify() {
     loan.only(&response).assert_valid();
 }
 
+/// A server that takes each read for a request answers the cut head, and then the rest in the marker's place.
+#[test]
+fn a_padded_request_is_valid_only_if_its_first_record_has_all_that_chooses_the_page() {
+    for (header, value, rest, expected) in [
+        ("X-Currency", "USD", "C\r\nX-Currency", Some("request")),
+        ("X-Currency", "USD", "X-Currency", Some("request")),
+        ("X-Currency", "USD", "SD\r\n", Some("request")),
+        ("Cookie", "s={{sid}}; in=USD", "; in=", Some("request")),
+        ("X-Currency", "USD", "Accept-Encoding", None),
+        ("Cookie", "in=USD; s={{sid}}", "; s=", None),
+        ("Cache-Control", "no-cache", "C\r\nCache-Control", None),
+    ] {
+        let mut template = funds();
+        template["requests"][0]["headers"]["B-Pad"] = "{{token}}".into();
+        template["requests"][0]["headers"][header] = value.into();
+        template["requests"][0]["no_uploads"] = true.into();
+        let mut loan = Loan { has_marker: true, ..Loan::new(&template) };
+        loan.values.set("token", &TOKEN.repeat(406));
+        loan.values.set("sid", "Hs7dK2mQ9xW4vB6nT3pZ");
+        let request = loan.template.fill_group(&[0], &loan.values, true).unwrap();
+        let cut = String::from_utf8_lossy(&request).find(rest).unwrap();
+        loan.fetch_with(&[0], &(page(FUNDED) + MARKERS_ANSWER), |it| {
+            crate::tests::liar::cut_request(it, cut)
+        });
+        let verdict = loan.prove();
+        assert_eq!(
+            verdict.as_ref().err().map(|it| it.reason),
+            expected.map(Some),
+            "{rest}: {:?}",
+            verdict.err()
+        );
+    }
+}
+
 /// A borrower can withhold the second record, and some servers take a head without its end for a whole one.
 #[test]
 fn a_request_in_two_records_needs_the_markers_answer_unless_only_its_last_line_was_held_back() {
@@ -67,10 +101,13 @@ fn a_request_in_two_records_needs_the_markers_answer_unless_only_its_last_line_w
         (true, "", 2, true),
     ] {
         let mut template = funds();
+        template["requests"][0]["no_uploads"] = true.into();
         for index in (0..5).filter(|_| from_end > 2) {
-            template["requests"][0]["headers"][format!("X-Long-{index}")] = "x".repeat(3300).into();
+            template["requests"][0]["headers"][format!("X-Long-{index}")] =
+                if index < 4 { "x".repeat(3300) } else { "{{long}}".into() }.into();
         }
         let mut loan = Loan { has_marker, ..Loan::new(&template) };
+        loan.values.set("long", &TOKEN.repeat(165));
         let cut = loan.template.fill_group(&[0], &loan.values, has_marker).unwrap().len() - from_end;
         loan.fetch_with(&[0], &(page(FUNDED) + answer), |it| crate::tests::liar::cut_request(it, cut));
         if is_valid {

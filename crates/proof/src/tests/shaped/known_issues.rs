@@ -1,7 +1,5 @@
 //! Honest borrowers who are known to get no valid proof, or the wrong reason. Each test fails on its last line.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use blindnotary_trust::testing::Fleet;
 
 use super::*;
@@ -71,20 +69,4 @@ fn known_issue_a_bank_that_always_compresses_gives_no_proof() {
     recording.statement.binding = recording.binding.digest();
     loan.sessions.push((vec![0], loan.world.attest(recording)));
     loan.proof().unwrap();
-}
-
-/// Two servers of the bank's have clocks that differ by two minutes.
-#[test]
-#[should_panic(expected = "the trial passes")]
-fn known_issue_a_trial_passes_pages_whose_dates_no_proof_may_have() {
-    let mut loan = Loan::new(&income());
-    let now_ms = loan.world.now_ms;
-    let responses = [(1, 120_000), (2, 0)].map(|(id, ago_ms)| {
-        let date = httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_millis(now_ms - ago_ms));
-        page_with(&format!("Date: {date}\r\n"), &statement("c-17", &[(id, 5000)]))
-    });
-    assert_eq!(reason(loan.fetch(&[0], &responses[0]).fetch(&[1], &responses[1]).prove()), "window");
-    let mut pages = crate::Pages::new(&loan.template).unwrap();
-    (0..2).for_each(|index| pages.add_saved(index, responses[index].as_bytes()).unwrap());
-    assert_eq!(pages.trial_at(None, Some(now_ms)).reason, Some("window"), "the trial passes");
 }

@@ -19,7 +19,7 @@ fn table() -> Value {
 
 fn template(url: &str, keys: Value) -> Value {
     let mut request = json!({"url": format!("https://harbor.test{url}"), "headers": {"Authorization": "Bearer {{token}}"},
-        "content_type": "application/json", "document": "Transactions", "table": table()});
+        "content_type": "application/json", "document": "Transactions", "table": table(), "no_missing_rows": true});
     request.as_object_mut().unwrap().extend(keys.as_object().cloned().unwrap());
     json!({"version": 4, "requests": [request]})
 }
@@ -564,6 +564,7 @@ fn a_limit_is_only_genuine_if_a_choice_of_the_borrowers_leads_to_its_list() {
             requests[0]["lists"] = json!({"": {"take": "one"}});
         }
         requests[2]["lists"] = json!({"": {"take": "all", "most": 4, "end": {"fewer_than": 5}}});
+        requests[2]["no_missing_rows"] = true.into();
         (requests[1]["no_uploads"], requests[2]["no_uploads"], requests[2]["refuses_others"]) =
             (true.into(), true.into(), true.into());
         let mut loan =
@@ -652,8 +653,31 @@ fn pages_by_cursor_with_no_ids_and_no_balances_may_not_overlap() {
 
 /// The bank counts only the rows that pass a filter which it keeps with the login.
 #[test]
-#[should_panic(expected = "a filtered list is called whole")]
-fn known_issue_a_filter_at_the_bank_that_its_count_follows_passes_for_whole() {
+fn a_count_makes_a_table_whole_only_with_its_authors_word_or_a_balance() {
+    let unchecked = |template| with(template, "", "no_missing_rows", Value::Null);
     let credits = and(rows(&[1, 2, 3, 5, 6]), "count", 5);
-    assert!(!report(fetched(&numbered(), &[credits]).prove()).whole, "a filtered list is called whole");
+    assert_eq!(reason(fetched(&unchecked(numbered()), &[credits]).prove()), "partial");
+    assert!(report(fetched(&unchecked(by_cursor()), &[bounded(&[1, 2, 3, 4, 5, 6])]).prove()).whole);
+}
+
+/// The bank's filter hides only the newest row, so the running balance has no gap.
+#[test]
+#[should_panic(expected = "a filtered list is called whole")]
+fn known_issue_a_running_balance_misses_a_filter_that_hides_only_the_end_of_a_list() {
+    let template = with(numbered(), "/table/json/rows/0", "after", "{balance}".into());
+    let mut page = and(rows(&[1, 2, 3]), "count", 3);
+    (0..3).for_each(|row| page["rows"][row]["after"] = format!("{}00.00", row + 1).into());
+    let verdict = fetched(&with(template, "", "no_missing_rows", Value::Null), &[page]).prove();
+    assert!(verdict.is_err(), "a filtered list is called whole");
+}
+
+#[test]
+fn a_count_ends_no_table_whose_flag_says_that_it_goes_on() {
+    let mut template = with(by_cursor(), "/table/json", "more", "{has_more}".into());
+    for (key, role) in [("count", "{count}".into()), ("start", Value::Null), ("end", Value::Null)] {
+        template = with(template, "/table/json", key, role);
+    }
+    let page = |more: bool| and(and(and(rows(&[1, 2]), "count", 2), "next", "c2"), "more", more);
+    assert_not_whole(&fetched(&template, &[page(true)]), "goes on");
+    assert!(report(fetched(&template, &[page(false)]).prove()).whole);
 }

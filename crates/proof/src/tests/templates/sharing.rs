@@ -135,7 +135,17 @@ fn no_request_follows_one_that_may_log_in_the_connection() {
     refused(run("Negotiate", 4), Kind::Response, "log in the whole connection");
 }
 
-/// Nothing in such a proof tells which request a page answers.
+#[test]
+fn pages_that_share_a_session_of_format_3_are_only_genuine_by_default() {
+    let mut loan = two(["funds", "debts"].map(|name| json!({name: {"select": "body"}})));
+    let proof = loan.fetch(answered(&json_page("[1]"), &json_page("[2]"))).proof_in_format(3);
+    let verdict =
+        |allow_v1_template| verify(&proof, &Policy { allow_v1_template, ..loan.policy() }, loan.world.now_ms);
+    refused(verdict(false), Kind::Policy, "--allow-v1-template");
+    assert!(verdict(true).unwrap().is_valid());
+}
+
+/// Nothing in such a proof tells which request a page answers, and this lender has accepted that risk.
 #[test]
 #[should_panic(expected = "swapped pages were valid")]
 fn known_issue_a_proof_of_format_3_relies_on_answers_in_order() {

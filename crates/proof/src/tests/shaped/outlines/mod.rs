@@ -27,7 +27,7 @@ fn rows(rows: &[(&str, &str)]) -> String {
 fn outlined(outline: &str) -> Value {
     let mut template = json!({"version": 4, "holes": {"token": "random"},
         "requests": [{"url": "https://harbor.test/me", "headers": {"Authorization": "Bearer {{token}}"},
-            "content_type": "text/html", "outline": [outline], "lists": {}}],
+            "content_type": "text/html", "outline": [outline], "lists": {}, "no_missing_rows": true}],
         "fields": {"holder": {"type": "name", "show": true}}});
     for (name, key, bound) in [("funds", "at_least", "5000"), ("debt", "sum_at_most", "1000")] {
         if outline.contains(&format!("{{{name}}}")) {
