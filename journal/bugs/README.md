@@ -133,9 +133,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A witness's signature is read only in Ed25519, and C2SP recommends ML-DSA-44 | Choose witnesses that sign in Ed25519 | [More](../reviews/paging-holes-and-formats.md#low) |
 | The dashboard has never been opened in Grafana. A model ran its queries against Prometheus | None | |
 | The npm package and the wheel name their licence but lack its text, and the Kotlin jar states no version. No test | Copy the licence from the repository | [More](../reviews/upgrade-0.6.0.md) |
-| `template check` doesn't say that lenders will refuse an older template's hidden date with only a `from`. No test | Follow [the changelog's first step](../../CHANGELOG.md#upgrade-in-this-order) | [More](../reviews/upgrade-0.6.0.md) |
 | `trace` may find no line for an attempt whose bank refused the connection. No test | Read the borrower's own error | [More](../reviews/upgrade-0.6.0.md) |
-| `template try` can pass pages whose `Date` headers are over a minute apart, which `prove` refuses | Make one proof before you publish | [More](../wrong-answers-left-open.md#the-rest) |
 | The Helm chart needs IPv4, and gives relays no region | Edit its `_settings.tpl` | [More](../helm-chart.md) |
 | A TLS 1.3 server may put any offered extension in EncryptedExtensions, even one that belongs in its hello | None | |
 
@@ -236,13 +234,21 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The oldest row's sign went unconfirmed](the-oldest-rows-sign-went-unconfirmed.md)
 - [An amendment moved a field to a limit, or hid a row's kind](amendment-moved-a-label-or-hid-a-kind.md)
 - [A heading of JSON that had an amount wasn't doubted](a-heading-with-an-amount-was-not-doubted.md)
-- [A heading with an id or an inner list passed for a row (partly open)](a-heading-with-an-id-passed-for-a-row.md)
+- [A heading with an id or an inner list passed for a row](a-heading-with-an-id-passed-for-a-row.md)
 - [Only a draft guarded a claim against skips and moved money](only-a-draft-guarded-a-claim.md)
 - [The key that a refusal asked for made another template](an-assurance-made-another-template.md)
 - [A cap beside a floor let moved money count twice](a-cap-let-moved-money-count.md)
 - [A saved filter hid a debt from a list and its count](a-saved-filter-hid-a-debt.md)
+- [A list was whole though nobody had checked its end](an-unchecked-list-was-whole.md)
+- [Four exemptions let a false claim pass](four-exemptions-let-a-false-claim-pass.md)
+- [Titles got new words as they moved](titles-got-new-words.md)
+- [A draft took headings for rows, and balances for payments](a-draft-guessed-rows-and-payments.md)
+- [A fee that no sample had paid was guessed](an-unseen-fee-was-guessed.md)
+- [A placeholder paired two people under `unique`](a-placeholder-paired-under-unique.md)
+- [A padded request could lose a header](a-padded-request-lost-a-header.md)
+- [A trial and a check said less than the verifier](a-trial-and-a-check-said-too-little.md)
 - [An amendment swapped titles that a text parted from their rows](titles-moved-behind-a-text.md)
-- [Edits were taken for titles by their place (partly open)](titles-were-guessed-by-place.md)
+- [Edits were taken for titles by their place](titles-were-guessed-by-place.md)
 
 ## What else a page can be taken for
 

@@ -8,4 +8,4 @@
 
 **Fix.** A floor counts whatever stands beside it, and an input counts as a floor whatever its value.
 
-**Test.** `a_floor_can_be_moved_beside_a_cap_and_as_an_input_from_zero`.
+**Test.** `an_amount_can_be_moved_whatever_a_proof_says_of_it`, since [the rule has grown](four-exemptions-let-a-false-claim-pass.md).

@@ -14,4 +14,4 @@
 
 **Tests.** `a_heading_whose_amount_is_in_an_inner_list_is_doubted` and `an_item_with_a_number_of_its_own_is_doubted_if_its_amount_is_zero_or_a_subtotal`.
 
-**What remains.** A heading with an id and another amount, such as a rounded subtotal, looks just like an account of another kind. The test is `known_issue_a_heading_with_a_number_and_an_amount_of_its_own_is_not_doubted`.
+**What remained.** A heading with an id and another amount, such as a rounded subtotal. [The guess is now gone](a-draft-guessed-rows-and-payments.md).

@@ -10,4 +10,4 @@
 
 **Test.** `a_count_ends_a_limits_list_only_if_the_bank_keeps_no_filter`.
 
-**What remains.** A filter shortens a list with any other end as well, and there nobody is asked: `known_issue_a_limit_whose_list_ends_without_a_count_is_drafted_unasked_about_filters`. A false answer gives the old verdict, since the page has the bytes of an honest one.
+**What remained.** A filter shortens a list with any other end as well. [A draft now asks there too](an-unchecked-list-was-whole.md).

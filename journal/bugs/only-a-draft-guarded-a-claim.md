@@ -15,6 +15,6 @@
 
 **Tests.** `a_limit_beside_a_part_that_is_skipped_needs_its_authors_word` and `amounts_without_a_date_count_over_several_fetches_only_if_their_author_allows_it`.
 
-**A filter that the bank's count follows** is fixed only in drafts. They ask `table.filtered`, and make the table partial unless the author has ruled a filter out: `a_count_alone_makes_a_table_whole_only_if_the_bank_keeps_no_filter`. We had the verifier require a key for that too, and undid it. The guide of 0.6.0 drafts such a table, and its stored capture then gave no proof. So `known_issue_a_filter_at_the_bank_that_its_count_follows_passes_for_whole` stands for written and older templates.
+**A filter that the bank's count follows** is fixed only in drafts. They ask `table.filtered`, and make the table partial unless the author has ruled a filter out: `a_count_alone_makes_a_table_whole_only_if_the_bank_keeps_no_filter`. We had the verifier require a key for that too, and undid it. The guide of 0.6.0 drafts such a table, and its stored capture then gave no proof. [A later fix](an-unchecked-list-was-whole.md) requires one of a table that has no balance.
 
 **What remains.** A false word gives the old verdict, since the pages have the bytes of honest ones. A balance with a date in its row passes for a payment.
