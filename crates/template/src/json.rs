@@ -22,12 +22,6 @@ impl Json {
         text.contains("{{").then(|| Self::parse(text).ok())?
     }
 
-    /// The value under `key`, if this is an object.
-    pub fn member(&self, key: &str) -> Option<&Self> {
-        let Self::Object(members) = self else { return None };
-        members.iter().find(|it| it.0 == key).map(|it| &it.1)
-    }
-
     pub fn parse(text: &str) -> serde_json::Result<Self> {
         serde_json::from_str(text)
     }
