@@ -22,9 +22,8 @@ use crate::failure::{Failure, Party};
 use crate::{deploy, operator::log_failure, output::Output};
 
 const PATIENCE: Duration = Duration::from_secs(10);
-/// How many appends are under way at once, and how many names are looked up.
-const APPENDS: usize = 256;
-const LOOKUPS: usize = 16;
+/// How many appends or lookups are under way at once.
+const AT_ONCE: usize = 256;
 
 /// Withdraw a member's authority for good: add a revocation to trust.json and to the log
 #[derive(clap::Args)]
@@ -280,13 +279,15 @@ async fn exchange(
     due.retain(|it| it.scope != Scope::Retired || !needed.contains(&it.key));
     // Asked first: a revoked process exits, and another may rightly start under its name.
     let leased = list_leased(fleet, log).await;
-    let indexes = append_all(log, &due).await.map_err(unpublished)?;
+    let agreed = if due.len() > AT_ONCE { log.agreed_revocations().await } else { Vec::new() };
+    let agreed: HashSet<_> = agreed.into_iter().collect();
+    append_all(log, due.iter().filter(|it| !agreed.contains(it))).await.map_err(unpublished)?;
     if !thefts.is_empty() {
         take_back_time(log).await.map_err(unpublished)?;
     }
     let leased = leased.and_then(|listed| check_leased(fleet, register, &trust, listed));
     let Status { size, time_ms, .. } = log.status(deadline()).await.map_err(unpublished)?;
-    let former = former_replicas(fleet, due, size);
+    let former = former_replicas(fleet, due.clone(), size);
     if !former.is_empty() {
         let undated = |error| {
             unfinished(error, &format!("the log has the revocations, but {TRUST_FILE} lacks their dates"))
@@ -294,7 +295,8 @@ async fn exchange(
         if let Some(latest) = log.latest_session(deadline()).await.map_err(undated)? {
             trust.note_session(latest);
             if trust.clone().allow_for(latest, |key| former.contains(&key)) {
-                let shut_out = first_indexes(&indexes, &former);
+                let theirs = due.iter().filter(|it| former.contains(&it.key));
+                let shut_out = first_indexes(&append_all(log, theirs).await.map_err(undated)?);
                 history::move_dates(fleet, log, &mut trust, shut_out).await.map_err(undated)?;
             }
         }
@@ -303,7 +305,7 @@ async fn exchange(
         write_trust(fleet, &trust)?;
     }
     leased?;
-    if reopen_missed(fleet, register, log, &trust, &indexes).await? {
+    if reopen_missed(fleet, register, log, &due).await? {
         check_leased(fleet, register, &trust, list_leased(fleet, log).await?)?;
     }
     let outcome = "so the log hasn't retired it, though it holds every other revocation";
@@ -345,7 +347,7 @@ async fn list_leased(fleet: &FleetDir, log: &LogClient) -> Result<Vec<Listed>, F
         let members = fleet.certificates(|member| member.name() == name);
         Ok((name, scope, members))
     };
-    stream::iter(unfinished::read(fleet)?.into_iter().map(list)).buffered(LOOKUPS).try_collect().await
+    stream::iter(unfinished::read(fleet)?.into_iter().map(list)).buffered(AT_ONCE).try_collect().await
 }
 
 /// Makes a leased name unfinished if another folder or an earlier release has logged its theft, and missed a key that the log
@@ -354,16 +356,18 @@ async fn reopen_missed(
     fleet: &FleetDir,
     register: &Register,
     log: &LogClient,
-    trust: &Trust,
-    indexes: &Indexes,
+    logged: &[Revocation],
 ) -> Result<bool, Failure> {
     let mut unrevoked = Vec::new();
-    let thefts = unfinished::unexamined(fleet, trust.revocations())?;
+    let thefts = unfinished::unexamined(fleet, logged)?;
+    let revoked: HashSet<_> = logged.iter().map(|it| (it.key, it.scope)).collect();
+    let unknown = |error| unfinished(error, "the log can't say which keys a stolen name had");
     // A restore may have put a finished revocation behind an honest successor's key.
     for theft in thefts.iter().filter(|theft| !register.is_finished(theft)) {
-        let index = indexes.get(&(theft.key, theft.scope)).copied().unwrap_or_default();
         for member in recover_members(fleet, log, &theft.name).await? {
-            if !indexes.contains_key(&(member.key(), theft.scope)) {
+            if !revoked.contains(&(member.key(), theft.scope)) {
+                let indexes = append_all(log, [theft].into_iter()).await.map_err(unknown)?;
+                let index = indexes.into_values().next().unwrap_or_default();
                 unrevoked.push((member.key(), index, (theft.name.clone(), theft.scope)));
             }
         }
@@ -372,7 +376,7 @@ async fn reopen_missed(
         let keys = unrevoked.iter().map(|(key, ..)| *key).collect();
         let firsts = history::first_registrations(fleet, &keys, end)
             .await
-            .map_err(|error| unfinished(error, "the log can't say which keys a stolen name had"))?;
+            .map_err(unknown)?;
         unrevoked.retain(|(key, index, _)| firsts.get(key).is_some_and(|first| first < index));
     }
     let is_any_missed = !unrevoked.is_empty();
@@ -428,18 +432,18 @@ fn former_replicas(fleet: &FleetDir, mut logged: Vec<Revocation>, size: u64) -> 
 /// Where the log has the revocation of each key in each scope.
 type Indexes = HashMap<(PublicKey, Scope), u64>;
 
-/// The index from which the log has refused each of `keys`.
-fn first_indexes(indexes: &Indexes, keys: &HashSet<PublicKey>) -> HashMap<PublicKey, u64> {
+/// The index from which the log has refused each of their keys.
+fn first_indexes(indexes: &Indexes) -> HashMap<PublicKey, u64> {
     let mut firsts = HashMap::new();
-    for (&(key, scope), &logged) in indexes.iter().filter(|((key, _), _)| keys.contains(key)) {
+    for (&(key, scope), &logged) in indexes {
         let index = if let Scope::FromIndex(from) = scope { from.max(logged) } else { logged };
         firsts.entry(key).and_modify(|first| *first = index.min(*first)).or_insert(index);
     }
     firsts
 }
 
-/// Sends every one, since only a receipt shows that the log has it. The newest, which are the urgent ones, go first.
-async fn append_all(log: &LogClient, revocations: &[Revocation]) -> Result<Indexes, LogError> {
+/// Gets a receipt for each, whether or not the log had it. The newest, which are the urgent ones, go first.
+async fn append_all<'a>(log: &LogClient, revocations: impl DoubleEndedIterator<Item = &'a Revocation>) -> Result<Indexes, LogError> {
     let append = async |revocation: &Revocation| {
         let subject = (revocation.key, revocation.scope);
         match log.append(&Entry::Revocation(Box::new(revocation.clone())), deadline()).await {
@@ -448,7 +452,7 @@ async fn append_all(log: &LogClient, revocations: &[Revocation]) -> Result<Index
             outcome => Ok((subject, outcome)),
         }
     };
-    let appends = stream::iter(revocations.iter().rev().map(append)).buffer_unordered(APPENDS);
+    let appends = stream::iter(revocations.rev().map(append)).buffer_unordered(AT_ONCE);
     let outcomes: Vec<_> = appends.try_collect().await?;
     // The log takes one revocation for each key and scope, under whichever name comes first.
     let logged: Indexes =
@@ -464,7 +468,7 @@ async fn append_all(log: &LogClient, revocations: &[Revocation]) -> Result<Index
 async fn recover_running(fleet: &FleetDir, log: &LogClient) -> Result<(), Failure> {
     let running = log.keyholders(deadline()).await.unwrap_or_default();
     let recoveries = running.iter().map(async |name| recover_members(fleet, log, name).await.map(drop));
-    stream::iter(recoveries).buffer_unordered(LOOKUPS).try_collect().await
+    stream::iter(recoveries).buffer_unordered(AT_ONCE).try_collect().await
 }
 
 /// Fails if a revoked name has another key that isn't `barred`, as a folder from a backup may have given it out twice.
@@ -489,7 +493,7 @@ async fn check_names(
         }
         Ok(())
     };
-    stream::iter(revoked.into_iter().map(check)).buffer_unordered(LOOKUPS).try_collect().await
+    stream::iter(revoked.into_iter().map(check)).buffer_unordered(AT_ONCE).try_collect().await
 }
 
 fn unfinished(error: LogError, state: &str) -> Failure {

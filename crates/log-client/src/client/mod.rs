@@ -2,6 +2,7 @@
 
 pub(crate) mod gone;
 mod lost;
+mod listed;
 pub(crate) mod reader;
 mod rhythm;
 mod rivals;

@@ -61,8 +61,11 @@ impl Reader {
         };
         let answers = join_all(addresses.iter().map(ask)).await;
         let mut revoked = Revoked::new(epochs.root());
+        // An archiver does this every few seconds, and mustn't check every signature of a long list each time.
+        let keys = Vec::from_iter(answers.iter().flatten().map(|(_, replica)| replica.key()));
         for (status, _) in answers.iter().flatten() {
-            revoked.learn(&status.revocations, status.size);
+            let theirs = status.revocations.iter().filter(|it| keys.contains(&it.key));
+            revoked.learn(&Vec::from_iter(theirs.cloned()), status.size);
         }
         // A revoked replica may claim any term, and any seats.
         let (mut statuses, mut shut) = (Vec::new(), Vec::new());
@@ -282,10 +285,12 @@ impl Reader {
         self.remote.another()
     }
 
-    /// What a backup needs besides the entries. It is not verified. Only a caller that links Raft can read it.
+    /// What a backup needs besides the entries. It is not verified. Only a caller that links Raft can read it. If the
+    /// replica has shown a `level` that allows it, the point lacks the revocations.
     #[doc(hidden)]
-    pub async fn restore_point<P: Peering>(&self, remote: &Remote<P>) -> Result<P::RestorePoint, LogError> {
-        match self.ask_at(remote, Request::RestorePoint).await? {
+    pub async fn restore_point<P: Peering>(&self, remote: &Remote<P>, level: u8) -> Result<P::RestorePoint, LogError> {
+        let request = if level >= level::BARE_POINTS { Request::BareRestorePoint } else { Request::RestorePoint };
+        match self.ask_at(remote, request).await? {
             Reply::RestorePoint(point) => Ok(*point),
             _ => Err(self.failed(unexpected())),
         }

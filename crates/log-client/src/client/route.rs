@@ -82,6 +82,9 @@ struct Showing {
 struct Heard {
     /// Whether it has given its own status. The first is asked for in a way that no replica holds back.
     has_answered: bool,
+    /// Whether its last poll took too long, as one does that brings thousands of revocations over a narrow link. The next
+    /// then asks for them in pages.
+    is_late: bool,
     /// The last term in which it was taking over.
     stood_in: u64,
     known: Cursor,
@@ -230,6 +233,9 @@ impl Route {
             _ => self.forget_shown(),
         }
         let mut heard = self.heard.lock();
+        if !self.detour {
+            heard.is_late = reply.as_ref().map_or_else(|it| heard.is_late || it.kind() == io::ErrorKind::TimedOut, |_| false);
+        }
         let (known, mut status) = match reply? {
             Reply::Status(status) => {
                 heard.pending.clear();
@@ -261,7 +267,7 @@ const MAX_PENDING: usize = 256;
 impl Heard {
     fn request(&self, seeks: bool, is_detour: bool) -> Request {
         let poll = Poll { known: self.known, seeks: (seeks && !is_detour).then_some(self.stood_in) };
-        if self.has_answered { Request::Poll(poll) } else { Request::Status }
+        if self.has_answered && (is_detour || !self.is_late) { Request::Poll(poll) } else { Request::Status }
     }
 }
 

@@ -13,5 +13,7 @@ pub const DIVIDING: u8 = 8;
 pub const MARKING: u8 = 9;
 /// From this level on, a follower can be told that its own sync completes a quorum.
 pub const COMPLETING: u8 = 9;
+/// From this level on, a replica gives a restore point without its revocations.
+pub const BARE_POINTS: u8 = 9;
 /// This release's level.
 pub const CURRENT: u8 = 9;

@@ -4,7 +4,7 @@ use std::{fmt::Debug, sync::Arc};
 
 use blindnotary_trust::{
     Certificate, Checkpoint, Digest, Entry, GoneWord, KeyCertificate, KeyId, Receipt, RequestSignature,
-    Reseat, Revocation, SessionId, Signature,
+    Reseat, Revocation, SessionId, Signature, canonical,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -167,18 +167,26 @@ pub enum Request<P: Peering = Outside> {
     Page(usize),
     /// [`Self::Holders`], which may be answered with [`Reply::Paged`]. It too goes only to such a replica.
     PagedHolders,
+    /// [`Self::RestorePoint`], without the revocations.
+    BareRestorePoint,
 }
 
 impl<P: Peering> Request<P> {
-    /// [`Self::Status`], from a caller that can fetch pages of revocations. It comes before the replica's level is known,
-    /// so it is one that earlier releases answer with their whole list.
-    pub fn paged_status() -> Self {
-        Self::StatusUnless(u64::MAX, Signature::from_bytes([0; 64]))
+    /// [`Self::Status`], from a caller that has the revocations up to `known`, and can fetch pages of them. It comes
+    /// before the replica's level is known, so it is one that earlier releases answer with their whole list.
+    pub fn paged_status(known: Cursor) -> Self {
+        let (cursor, mut bytes) = (canonical::encode(&known), [0; 64]);
+        bytes[..cursor.len()].copy_from_slice(&cursor);
+        Self::StatusUnless(u64::MAX, Signature::from_bytes(bytes))
     }
 
-    /// Whether it may be answered with [`Reply::Paged`].
-    pub fn takes_pages(&self) -> bool {
-        matches!(self, Self::StatusUnless(u64::MAX, _) | Self::PagedHolders)
+    /// How far its caller has the revocations, if it may be answered with [`Reply::Paged`].
+    pub fn takes_pages(&self) -> Option<Cursor> {
+        match self {
+            Self::StatusUnless(u64::MAX, known) => postcard::from_bytes(&known.to_bytes()).ok(),
+            Self::PagedHolders => Some(Cursor::default()),
+            _ => None,
+        }
     }
 
     /// The commitment or attestation that it appends, if any.

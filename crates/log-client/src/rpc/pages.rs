@@ -1,7 +1,7 @@
 //! Fetches a long list of revocations page by page, once for all the replicas that a process asks.
 //!
 //! A status then names the list's pages by their hashes, and carries only the revocations after them. A page that has
-//! come is kept, so a caller that gives up loses nothing.
+//! come is kept, so a caller that gives up loses nothing. So is the last whole list, and a later status has only what is new.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -45,6 +45,8 @@ pub(crate) struct Pages {
     kept: Mutex<HashMap<Cursor, Arc<OnceCell<Page>>>>,
     /// The keys in the pages that counted as progress, and when the last of those came.
     progress: Mutex<(HashSet<PublicKey>, Option<Instant>)>,
+    /// The list in the latest status, and the cursor at its end.
+    last: Mutex<(Cursor, Page)>,
 }
 
 impl Pages {
@@ -69,6 +71,14 @@ impl Pages {
         }
     }
 
+    /// Keeps a whole `list`, of which `start` names a beginning.
+    fn keep(&self, start: Cursor, list: &[Revocation]) {
+        let end = list[start.count..].iter().fold(start, Cursor::then);
+        if self.last.lock().0 != end && list.len() <= MAX_PAGES * PAGE && has_short_names(list) {
+            *self.last.lock() = (end, list.into());
+        }
+    }
+
     fn slots(&self, ends: &[Cursor]) -> Vec<Arc<OnceCell<Page>>> {
         let mut kept = self.kept.lock();
         if kept.len() > 2 * MAX_PAGES {
@@ -76,6 +86,10 @@ impl Pages {
         }
         ends.iter().map(|end| kept.entry(*end).or_default().clone()).collect()
     }
+}
+
+fn has_short_names(list: &[Revocation]) -> bool {
+    list.iter().all(|it| it.name.len() <= MAX_NAME)
 }
 
 impl<P: Peering> Remote<P> {
@@ -87,30 +101,45 @@ impl<P: Peering> Remote<P> {
         patience: Duration,
         is_probe: bool,
     ) -> io::Result<Reply<P>> {
-        let paged = match request {
-            Request::Status => Some(Request::paged_status()),
-            Request::Holders if self.has_pages.load(Relaxed) => Some(Request::PagedHolders),
-            _ => None,
+        let ask = async |request: &Request<P>| match is_probe {
+            true => self.probe(request, patience).await,
+            false => self.call(request, patience).await,
         };
-        let request = paged.as_ref().unwrap_or(request);
+        let (Some(epochs), Request::Status | Request::Holders) = (&self.epochs, request) else {
+            return ask(request).await;
+        };
+        let (known, earlier) = epochs.pages().last.lock().clone();
+        let request = match request {
+            Request::Status => Request::paged_status(known),
+            _ if self.has_pages.load(Relaxed) => Request::PagedHolders,
+            _ => Request::Holders,
+        };
         let mut is_last = false;
-        loop {
-            let reply = match is_probe {
-                true => self.probe(request, patience).await?,
-                false => self.call(request, patience).await?,
-            };
-            let Reply::Paged(mut status, ends, holders) = reply else { return Ok(reply) };
-            self.has_pages.store(true, Relaxed);
-            let (pages, were_kept) = Box::pin(self.pages(&ends)).await?;
-            // The status has aged while they came.
-            if were_kept || std::mem::replace(&mut is_last, true) {
-                status.revocations.splice(..0, pages.iter().flat_map(|page| page.iter().cloned()));
-                return Ok(match holders {
-                    Some(holders) => Reply::Holders(status, holders),
-                    None => Reply::Status(status),
-                });
+        let (start, status, holders) = loop {
+            match ask(&request).await? {
+                Reply::Status(status) => break (Cursor::default(), status, None),
+                Reply::ShortStatus(mut status) => {
+                    self.has_pages.store(true, Relaxed);
+                    status.revocations.splice(..0, earlier.iter().cloned());
+                    break (known, status, None);
+                }
+                Reply::Paged(mut status, ends, holders) => {
+                    self.has_pages.store(true, Relaxed);
+                    let (pages, were_kept) = Box::pin(self.pages(&ends)).await?;
+                    // The status has aged while they came.
+                    if were_kept || std::mem::replace(&mut is_last, true) {
+                        status.revocations.splice(..0, pages.iter().flat_map(|page| page.iter().cloned()));
+                        break (ends.last().copied().unwrap_or_default(), status, holders);
+                    }
+                }
+                other => return Ok(other),
             }
-        }
+        };
+        epochs.pages().keep(start, &status.revocations);
+        Ok(match holders {
+            Some(holders) => Reply::Holders(status, holders),
+            None => Reply::Status(status),
+        })
     }
 
     /// The pages that have these `ends`, and whether all had come before.
@@ -125,8 +154,7 @@ impl<P: Peering> Remote<P> {
                 return Err(unexpected());
             };
             let start = number.checked_sub(1).map_or_else(Cursor::default, |before| ends[before]);
-            if page.iter().fold(start, Cursor::then) != ends[number]
-                || page.iter().any(|it| it.name.len() > MAX_NAME)
+            if page.iter().fold(start, Cursor::then) != ends[number] || !has_short_names(&page)
             {
                 return Err(unexpected());
             }

@@ -14,6 +14,7 @@ use blindnotary_log_client::{LogError, Reader, rpc::Remote};
 use blindnotary_trust::{Certificate, RootKey};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
 
 use super::{
     ArchiveError,
@@ -29,6 +30,8 @@ pub struct Source {
     pub(super) reader: Reader,
     points: Remote<Replicas>,
     is_named: bool,
+    /// The level in its last status, unless a question has failed since.
+    level: Mutex<Option<u8>>,
 }
 
 impl Source {
@@ -45,7 +48,7 @@ impl Source {
 
 impl From<Reader> for Source {
     fn from(reader: Reader) -> Self {
-        Self { points: reader.another(), reader, is_named: false }
+        Self { points: reader.another(), reader, is_named: false, level: Mutex::default() }
     }
 }
 
@@ -60,7 +63,19 @@ pub(super) struct Answer<'a> {
 impl Source {
     pub(super) async fn ask(&self, root: &RootKey) -> Result<Answer<'_>, ArchiveError> {
         let reader = &self.reader;
-        let (point, status) = futures::try_join!(reader.restore_point(&self.points), reader.status())?;
+        let level = *self.level.lock();
+        let ask_point = async {
+            let level = match level {
+                Some(level) => level,
+                None => reader.status().await?.level,
+            };
+            reader.restore_point(&self.points, level).await
+        };
+        let answers = futures::try_join!(ask_point, reader.status());
+        *self.level.lock() = answers.as_ref().ok().map(|(_, status)| status.level);
+        let (mut point, status) = answers?;
+        // Of those, only the new ones have travelled.
+        point.saved.head.revocations = status.revocations.into();
         check_signatures(&point, root)?;
         Ok(Answer { reader, point, term: status.term, certificate: reader.certificate().await? })
     }

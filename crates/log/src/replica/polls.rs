@@ -73,11 +73,17 @@ impl Polls {
         }
     }
 
-    /// `status` with the revocations, and any `holders`. If the caller `takes_pages`, it gets only the names of those.
-    pub fn complete(&self, status: Status, holders: Option<Vec<Option<Holder>>>, takes_pages: bool) -> Reply {
+    /// `status` with the revocations, and any `holders`. A caller that takes pages says which are `known` to it. It gets
+    /// only the rest if those are few, and otherwise the names of the pages.
+    pub fn complete(&self, status: Status, holders: Option<Vec<Option<Holder>>>, known: Option<Cursor>) -> Reply {
         // Read second, so that none under the status's size is missing.
         let all = self.core.progress.borrow().head.revocations.clone();
-        let paged = if takes_pages { all.len() / PAGE * PAGE } else { 0 };
+        if let Some(known) = known.filter(|it| it.count > 0 && all.len().saturating_sub(it.count) < PAGE)
+            && self.index.lock().begins_with(&all, known)
+        {
+            return Reply::ShortStatus(Status { revocations: all[known.count..].to_vec(), ..status });
+        }
+        let paged = known.map_or(0, |_| all.len() / PAGE * PAGE);
         let status = Status { revocations: all[paged..].to_vec(), ..status };
         match holders {
             _ if paged > 0 => {

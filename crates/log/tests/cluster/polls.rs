@@ -1,12 +1,22 @@
 //! What a node's regular poll costs.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::{Duration, Instant},
+};
 
-use blindnotary_log_client::{EpochMemory, LogClient, Reader, protocol::poll::PAGE};
+use blindnotary_log_client::{EpochMemory, LogClient, Reader, Status, protocol::poll::PAGE};
+use blindnotary_log_tools::{Archiver, Source};
+use blindnotary_net::{Credentials, read_frame, tls::Clients, write_frame};
 use blindnotary_trust::{Entry, Revocation, Role, Scope, SecretKey, canonical::encode};
 use futures::{StreamExt, stream};
+use testbed::{Route, link::Direction};
+use tokio::{io::split, net::TcpStream, sync::Mutex, task::JoinSet};
 
-use crate::harness::{CLIENTS, Cluster, ask_raw, deadline, until};
+use crate::harness::{CLIENTS, Cluster, ask_raw, deadline, free_address, until};
 
 /// The bytes of a replica's answer to a poll by a caller that has the revocations in `known`.
 async fn poll(cluster: &Cluster, known: &[Revocation], seeks_leader: bool) -> Vec<u8> {
@@ -68,18 +78,22 @@ async fn what_only_the_last_release_asks_is_answered() {
     assert_eq!(kind(ask_raw(&cluster.addresses[0], &caller, KEY_DIGESTS).await), NOTED);
 }
 
-/// A log of three seats, and its revocations, which fill this many pages and begin another.
-async fn log_with_pages(pages: usize) -> (Cluster, Vec<Revocation>) {
-    let cluster = Cluster::start(3).await;
-    let (_, log) = cluster.node("operator", Role::Operator);
+async fn revoke(cluster: &Cluster, log: &LogClient, count: usize) {
     let revoke = async |_| {
         let revocation = cluster.root.sign_revocation("pod", SecretKey::generate().public(), Scope::Retired);
         log.append(&Entry::Revocation(revocation.unwrap().into()), deadline()).await.unwrap();
     };
-    stream::iter(0..pages * PAGE + 3).for_each_concurrent(256, revoke).await;
+    stream::iter(0..count).for_each_concurrent(256, revoke).await;
+}
+
+/// A log of three seats, and its revocations, which fill this many pages and begin another.
+async fn log_with_pages(pages: usize) -> (Cluster, Vec<Revocation>) {
+    let cluster = Cluster::start(3).await;
+    let (_, log) = cluster.node("operator", Role::Operator);
+    revoke(&cluster, &log, pages * PAGE + 3).await;
     let mut all = Vec::new();
     for seat in 0..3 {
-        let whole = |status: &blindnotary_log_client::Status| status.revocations.len() == pages * PAGE + 3;
+        let whole = |status: &Status| status.revocations.len() == pages * PAGE + 3;
         all = until("it has them all", async || cluster.reader(seat).status().await.ok().filter(whole))
             .await
             .revocations;
@@ -111,19 +125,87 @@ async fn a_long_list_of_revocations_is_fetched_once_for_all_replicas_and_questio
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a backup of a log that hasn't grown fetches no list")]
-async fn known_issue_each_step_of_an_archiver_fetches_every_revocation_again() {
+async fn an_archiver_fetches_no_revocation_twice_and_still_hears_of_new_ones() {
     let (cluster, all) = log_with_pages(1).await;
-    let archiver =
-        blindnotary_log_tools::Archiver::new(cluster.path("archive").to_str().unwrap(), cluster.root.key());
-    let sources =
-        [blindnotary_log_tools::Source::named(Reader::new(&cluster.addresses[0], cluster.root.key()))];
-    let archiver = archiver.unwrap();
+    let (_, log) = cluster.node("operator", Role::Operator);
+    revoke(&cluster, &log, PAGE / 2).await;
+    let archiver = Archiver::new(cluster.path("archive").to_str().unwrap(), cluster.root.key()).unwrap();
+    drop(log);
+    let (epochs, leader) = (EpochMemory::from(cluster.root.key()), cluster.await_leader().await);
+    // A way of its own, by which no other client's bytes go.
+    let way = Route::new(cluster.nodes[leader].config.listen).unwrap();
+    let reader = || Reader::new(&way.addr().to_string(), &epochs);
+    let sources = [Source::named(reader())];
+    until("it has them all", async || reader().status().await.ok().filter(|it| it.revocations.len() == all.len() + PAGE / 2)).await;
     archiver.step(&sources).await.unwrap();
-    let before = fetched(&cluster);
+    let before = way.link().bytes(Direction::Down);
     archiver.step(&sources).await.unwrap();
-    assert!(
-        fetched(&cluster) - before < encode(&all).len(),
-        "a backup of a log that hasn't grown fetches no list"
-    );
+    assert!(way.link().bytes(Direction::Down) - before < encode(&all).len() as u64 / 4);
+
+    revoke(&cluster, &cluster.node("operator", Role::Operator).1, 2).await;
+    let is_whole = |status: &Status| status.revocations.len() == all.len() + PAGE / 2 + 2;
+    let short = until("it has the new ones", async || reader().status().await.ok().filter(is_whole)).await;
+    assert!(short.revocations == cluster.reader(leader).status().await.unwrap().revocations);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revocations_are_agreed_on_only_by_a_quorum() {
+    let (mut cluster, all) = log_with_pages(1).await;
+    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+    until("a quorum lists them", async || (log.agreed_revocations().await == all).then_some(())).await;
+    (1..3).for_each(|seat| cluster.crash(seat));
+    assert_eq!(log.agreed_revocations().await, []);
+}
+
+/// Carries a node's connection to the replica, but holds back for good a reply that is longer than two pages, with all that
+/// follows it. So does a link on which that reply takes longer than a poll may.
+async fn carry_short_replies(socket: TcpStream, own: Credentials, address: String) -> Option<()> {
+    let (near, _) = own.acceptor(Clients::Anyone).accept(socket).await.ok()?;
+    let (far, _) = own.connector(Role::Replica).connect(&address).await.ok()?;
+    let ((mut near_in, mut near_out), (mut far_in, mut far_out)) = (split(near), split(far));
+    let replies = async {
+        while let Ok(Some(reply)) = read_frame(&mut far_in, 2 * PAGE * 110).await {
+            write_frame(&mut near_out, &reply).await.ok()?;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        _ = tokio::io::copy(&mut near_in, &mut far_out) => None,
+        ended = replies => ended,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_node_gets_more_new_revocations_than_one_reply_could_bring_in_time() {
+    let mut cluster = Cluster::enroll(1).await;
+    let (front, is_open) = (free_address(), Arc::new(AtomicBool::new(true)));
+    // The node dials the address that the replica names, too.
+    cluster.nodes[0].config.replicas[0] = front.to_string();
+    blindnotary_log::create(&cluster.nodes[0].config).unwrap();
+    cluster.boot(0);
+    let (own, address) = (cluster.nodes[0].credentials.clone(), cluster.nodes[0].config.listen.to_string());
+    let (listener, flag) = (blindnotary_net::listen(front).unwrap(), is_open.clone());
+    let connections = Arc::new(Mutex::new(JoinSet::new()));
+    let carried = connections.clone();
+    tokio::spawn(async move {
+        loop {
+            let (socket, _) = blindnotary_net::accept(&listener).await;
+            let mut carried = carried.lock().await;
+            if flag.load(SeqCst) {
+                carried.spawn(carry_short_replies(socket, own.clone(), address.clone()));
+            }
+        }
+    });
+    let node = LogClient::anonymous(&[front.to_string()], cluster.root.key());
+    until("the node polls", async || node.now_ms()).await;
+
+    // No poll comes between these revocations.
+    is_open.store(false, SeqCst);
+    connections.lock().await.shutdown().await;
+    let (last, log) = cluster.node("operator", Role::Operator);
+    revoke(&cluster, &log, 3 * PAGE).await;
+    let revocation = cluster.root.revoke(last.certificate(), Scope::Retired);
+    log.append(&Entry::Revocation(revocation.into()), deadline()).await.unwrap();
+    is_open.store(true, SeqCst);
+    until("it has the last", async || (node.is_revoked(last.certificate()) && node.is_reachable()).then_some(())).await;
 }

@@ -199,6 +199,7 @@ impl Desk {
             | Request::Root(_)
             | Request::Path { .. }
             | Request::RestorePoint
+            | Request::BareRestorePoint
             | Request::Lookup(_)
             | Request::LookupLatest
             | Request::Lost(_) => self.answer_reader(caller, request).await,

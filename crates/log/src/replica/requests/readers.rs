@@ -59,8 +59,12 @@ impl Desk {
             }
             Request::Root(size) if size > core.ledger.size() => Ok(Reply::Root(None)),
             Request::Root(size) => Ok(Reply::Root(Some(core.root_at(size).await?))),
-            Request::RestorePoint => {
-                Ok(Reply::RestorePoint(Box::pin(backup::restore_point(core)).await?.into()))
+            Request::RestorePoint | Request::BareRestorePoint => {
+                let mut point = Box::pin(backup::restore_point(core)).await?;
+                if matches!(request, Request::BareRestorePoint) {
+                    point.saved.head.revocations = Default::default();
+                }
+                Ok(Reply::RestorePoint(point.into()))
             }
             Request::Path { index, size } if index < size && size <= core.ledger.size() => {
                 Ok(Reply::Path(Some(core.read(move |ledger| ledger.path(index, size)).await?)))
