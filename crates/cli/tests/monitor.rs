@@ -355,6 +355,32 @@ async fn an_audit_reports_once_a_history_that_was_lost_between_two_looks_with_re
 }
 
 #[tokio::test]
+async fn an_audits_folder_without_checkpoints_excuses_only_the_histories_before_its_entries() {
+    let mut stage = Stage::new(1, &[]);
+    let log = |stage: &Stage, line: &str| {
+        stage.run(&Vec::from_iter(format!("log {line} --config client.toml").split(' ')))
+    };
+    // Release 0.6.0 left the same, but for this file.
+    let audit_as_before = |stage: &Stage, folder: &str| {
+        log(stage, &format!("audit --state {folder}")).ok();
+        fs::remove_file(stage.cluster.path(folder).join("seen")).unwrap();
+    };
+    ["before", "unarchived"].iter().for_each(|folder| audit_as_before(&stage, folder));
+    log(&stage, "backup early").ok();
+    stage.proved().await;
+    log(&stage, "backup archive").ok();
+    restore_from(&mut stage, "early").await;
+    log(&stage, "backup archive").ok();
+    audit_as_before(&stage, "after");
+    log(&stage, "audit --state unarchived").ok();
+
+    for folder in ["before", "unarchived"] {
+        log(&stage, &format!("audit --archive archive --state {folder}")).refused(1, "has noted a loss");
+    }
+    log(&stage, "audit --archive archive --state after").ok();
+}
+
+#[tokio::test]
 async fn it_reports_a_restore_into_fewer_seats_than_signed_what_that_has_lost() {
     let mut stage = Stage::new(1, &[]);
     let run = |stage: &Stage, line: &str| stage.run(&Vec::from_iter(line.split(' ')));

@@ -334,7 +334,9 @@ impl<P: Peering> Remote<P> {
         // That a replica waits is no word on the log, and the operator needs to hear it.
         let is_no_word = match &reply {
             Reply::Status(status) | Reply::Paged(status, ..) => status.state == State::Recovering,
-            Reply::ShortStatus(status) => status.state == State::Recovering && request.takes_pages().is_some(),
+            Reply::ShortStatus(status) => {
+                status.state == State::Recovering && request.takes_pages().is_some()
+            }
             other => matches!(other, Reply::Needs(_) | Reply::Page(_)),
         };
         if self.is_strict && !is_no_word {

@@ -374,9 +374,7 @@ async fn reopen_missed(
     }
     if let Some(end) = unrevoked.iter().map(|(_, index, _)| *index).max() {
         let keys = unrevoked.iter().map(|(key, ..)| *key).collect();
-        let firsts = history::first_registrations(fleet, &keys, end)
-            .await
-            .map_err(unknown)?;
+        let firsts = history::first_registrations(fleet, &keys, end).await.map_err(unknown)?;
         unrevoked.retain(|(key, index, _)| firsts.get(key).is_some_and(|first| first < index));
     }
     let is_any_missed = !unrevoked.is_empty();
@@ -443,7 +441,10 @@ fn first_indexes(indexes: &Indexes) -> HashMap<PublicKey, u64> {
 }
 
 /// Gets a receipt for each, whether or not the log had it. The newest, which are the urgent ones, go first.
-async fn append_all<'a>(log: &LogClient, revocations: impl DoubleEndedIterator<Item = &'a Revocation>) -> Result<Indexes, LogError> {
+async fn append_all<'a>(
+    log: &LogClient,
+    revocations: impl DoubleEndedIterator<Item = &'a Revocation>,
+) -> Result<Indexes, LogError> {
     let append = async |revocation: &Revocation| {
         let subject = (revocation.key, revocation.scope);
         match log.append(&Entry::Revocation(Box::new(revocation.clone())), deadline()).await {

@@ -19,10 +19,13 @@ impl LogClient {
         // While the seats change, the larger roster counts.
         let quorum = ways.iter().filter_map(|[direct, _]| Some(direct.replica()?.cluster().quorum())).max();
         let ask = async |[direct, _]: &[Arc<Route>; 2]| {
-            let Reply::Status(status) = direct.remote.call_paged(&Request::Status, PATIENCE, false).await.ok()? else {
+            let Reply::Status(status) =
+                direct.remote.call_paged(&Request::Status, PATIENCE, false).await.ok()?
+            else {
                 return None;
             };
-            (status.state.is_current() && !tracker.is_shut(direct)).then_some((direct.seat()?, status.revocations))
+            (status.state.is_current() && !tracker.is_shut(direct))
+                .then_some((direct.seat()?, status.revocations))
         };
         let (mut answers, mut lists) = (FuturesUnordered::from_iter(ways.iter().map(ask)), HashMap::new());
         while let Some(answer) = answers.next().await {

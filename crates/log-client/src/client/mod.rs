@@ -1,8 +1,8 @@
 //! The log as notaries and commands use it.
 
 pub(crate) mod gone;
-mod lost;
 mod listed;
+mod lost;
 pub(crate) mod reader;
 mod rhythm;
 mod rivals;

@@ -288,8 +288,13 @@ impl Reader {
     /// What a backup needs besides the entries. It is not verified. Only a caller that links Raft can read it. If the
     /// replica has shown a `level` that allows it, the point lacks the revocations.
     #[doc(hidden)]
-    pub async fn restore_point<P: Peering>(&self, remote: &Remote<P>, level: u8) -> Result<P::RestorePoint, LogError> {
-        let request = if level >= level::BARE_POINTS { Request::BareRestorePoint } else { Request::RestorePoint };
+    pub async fn restore_point<P: Peering>(
+        &self,
+        remote: &Remote<P>,
+        level: u8,
+    ) -> Result<P::RestorePoint, LogError> {
+        let request =
+            if level >= level::BARE_POINTS { Request::BareRestorePoint } else { Request::RestorePoint };
         match self.ask_at(remote, request).await? {
             Reply::RestorePoint(point) => Ok(*point),
             _ => Err(self.failed(unexpected())),

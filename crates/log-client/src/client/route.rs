@@ -234,7 +234,9 @@ impl Route {
         }
         let mut heard = self.heard.lock();
         if !self.detour {
-            heard.is_late = reply.as_ref().map_or_else(|it| heard.is_late || it.kind() == io::ErrorKind::TimedOut, |_| false);
+            heard.is_late = reply
+                .as_ref()
+                .map_or_else(|it| heard.is_late || it.kind() == io::ErrorKind::TimedOut, |_| false);
         }
         let (known, mut status) = match reply? {
             Reply::Status(status) => {

@@ -154,8 +154,7 @@ impl<P: Peering> Remote<P> {
                 return Err(unexpected());
             };
             let start = number.checked_sub(1).map_or_else(Cursor::default, |before| ends[before]);
-            if page.iter().fold(start, Cursor::then) != ends[number] || !has_short_names(&page)
-            {
+            if page.iter().fold(start, Cursor::then) != ends[number] || !has_short_names(&page) {
                 return Err(unexpected());
             }
             epochs.pages().note(&page, &epochs.root());

@@ -9,7 +9,7 @@ use blindnotary_trust::Checkpoint;
 use futures::{StreamExt, stream};
 
 use super::{
-    Archive, ArchiveError,
+    Archive, ArchiveError, flipped,
     layout::{HEIGHT, Piece, PieceName, SegmentName, max_bytes, short},
     prefix::Prefix,
 };
@@ -60,6 +60,11 @@ impl History {
     /// Whether release 0.6.0 would take it to end earlier, since it sees none of the pieces that reach its end.
     pub fn has_hidden_end(&self) -> bool {
         self.pieces.iter().filter(|name| name.end == self.prefix.size()).all(PieceName::crosses)
+    }
+
+    /// Whether an empty piece follows its last entry. Without one, nothing would show the loss of the last piece.
+    pub fn is_capped(&self) -> bool {
+        self.pieces.iter().any(|name| name.start == self.prefix.size())
     }
 
     /// Where the next piece should start, if it ends at `end`. It takes in only pieces that are no longer than what
@@ -154,7 +159,16 @@ impl History {
         bytes: Option<Vec<u8>>,
     ) -> Result<(), ArchiveError> {
         let damaged = |why: &str| ArchiveError::Damaged(format!("{} {why}", name.path(folder)));
-        let bytes = bytes.ok_or_else(|| damaged("is missing, or can't be read"))?;
+        let mut bytes = bytes.ok_or_else(|| damaged("is missing, or can't be read"))?;
+        if archive.mends
+            && self.point.is_none()
+            && name.is_whole()
+            && name.start > 0
+            && Piece::decode(&bytes).is_none()
+        {
+            let segments = async |base| self.with_segments(archive, name.start >> HEIGHT, base).await.ok();
+            bytes = flipped::mend(bytes, name, segments).await?;
+        }
         let Piece { base, leaves, point } =
             Piece::open(&bytes, &archive.root, folder, &name).map_err(damaged)?;
         let tree = point.signed.checkpoint;

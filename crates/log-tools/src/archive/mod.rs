@@ -6,9 +6,10 @@
 //! | [`writer`] | adds to them |
 //! | [`history`], [`shelf`] | put them together, and choose a history to restore |
 //! | [`unpack`], [`strays`] | make a data folder of a history, and read the objects that are in none |
-//! | [`reread`] | looks for damage |
+//! | [`reread`], [`flipped`] | look for damage, and mend a piece without which nothing could be restored |
 //! | [`reminder`] | stops a log that has gone back behind it |
 
+mod flipped;
 mod history;
 mod layout;
 mod point;
@@ -35,6 +36,7 @@ use blindnotary_log::store::{files::damaged, leaves::Leaves};
 use blindnotary_log_client::{LogError, Signed, platform::blocking};
 use blindnotary_trust::{Digest, Entry, Epoch, Origin, RootKey};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
     history::History,
@@ -116,6 +118,10 @@ pub struct Archive {
     root: RootKey,
     /// The folder of the history that the operator has named.
     named: Option<String>,
+    /// Whether it looks for a [flipped bit](flipped) in a history's first piece, which may take a minute.
+    mends: bool,
+    /// Tells its place from any other.
+    place_id: u64,
     /// By the name of each origin's folder.
     histories: tokio::sync::Mutex<BTreeMap<String, History>>,
     /// What [`latest`](Self::latest) last gave.
@@ -136,19 +142,40 @@ impl Archive {
     /// The archive in a folder, or at `s3://BUCKET/PREFIX`, for which the `AWS_*` variables give the store's address and
     /// credentials. Nothing is read yet.
     pub fn new(place: &str, root: RootKey) -> Result<Self, ArchiveError> {
+        let whole =
+            std::path::absolute(place).ok().filter(|_| !place.starts_with(S3)).unwrap_or(place.into());
+        let place_id = xxh3_64(whole.to_string_lossy().trim_end_matches('/').as_bytes());
         let (place, named) = layout::split_history(place);
         let archive = Self::in_store(Store::new(place)?.into(), root, Arc::default());
-        Ok(Self { named: named.map(Into::into), ..archive })
+        Ok(Self { named: named.map(Into::into), place_id, ..archive })
     }
 
     fn in_store(store: Arc<Store>, root: RootKey, unreadable: Arc<Mutex<BTreeSet<SegmentName>>>) -> Self {
         let (histories, newest, harm, furthest, sealed, rot) = Default::default();
-        Self { store, root, named: None, histories, newest, harm, furthest, sealed, rot, unreadable }
+        Self {
+            store,
+            root,
+            named: None,
+            mends: false,
+            place_id: 0,
+            histories,
+            newest,
+            harm,
+            furthest,
+            sealed,
+            rot,
+            unreadable,
+        }
     }
 
     /// The same archive, of which nothing has been read.
     fn anew(&self, unreadable: Arc<Mutex<BTreeSet<SegmentName>>>) -> Self {
         Self::in_store(self.store.clone(), self.root, unreadable)
+    }
+
+    /// A number that stands for its place.
+    pub(crate) fn place_id(&self) -> u64 {
+        self.place_id
     }
 
     /// Whether `place` names a bucket, or a folder that holds any part of an archive.

@@ -107,6 +107,11 @@ impl Prefix {
         levels.filter_map(|level| self.node(Node { level, number: (size >> level) - 1 })).collect()
     }
 
+    /// The audit path of an entry of the tail.
+    pub fn path_to(&self, index: u64) -> Vec<Digest> {
+        tree::audit_path(index, self.size(), |node| self.node(node).ok_or(())).expect("it is in the tail")
+    }
+
     /// The audit path of a segment in the whole tree.
     pub fn path_of(&self, number: u64) -> Vec<Digest> {
         let mut above = self.sealed.1.clone();

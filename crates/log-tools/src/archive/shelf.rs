@@ -48,7 +48,11 @@ impl Shelf {
         let (segments, seals) = (archive.list_segments(0).await?, archive.list_seals().await?);
         seals.keys().for_each(|folder| _ = read.entry(folder.clone()).or_default());
         let mut shelf = Self { archive, histories: Vec::new(), segments, harm: None, lost_history: None };
-        for (folder, history) in read {
+        for (folder, mut history) in read {
+            if history.point.is_none() && history.harm.is_some() && !seals.contains_key(&folder) {
+                history =
+                    Archive { mends: true, ..shelf.archive.anew(Arc::default()) }.history(&folder).await?;
+            }
             shelf.harm = shelf.harm.or(history.harm.clone());
             let beyond =
                 seals.get(&folder).into_iter().flatten().filter(|it| it.end() > history.prefix.size());

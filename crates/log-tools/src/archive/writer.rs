@@ -211,7 +211,10 @@ impl Archiver {
             point.saved.head.revocations = Default::default();
             let is_whole = !is_sound || step.prefix.held_start() > history.prefix.held_start();
             let start = if is_whole { step.prefix.held_start() } else { history.next_start(tree.size) };
-            step.store_piece(&folder, &history, start, point).await?;
+            // A running archiver's next piece shows soon enough that this one was there.
+            step.store_piece(&folder, &history, start, point, !self.defers).await?;
+        } else if let Some(last) = history.point.clone().filter(|_| is_sound && !history.is_capped()) {
+            step.store_piece(&folder, &history, held, last, false).await?;
         }
 
         let Step { copied, sent, .. } = step;
@@ -458,26 +461,30 @@ impl Step<'_> {
     }
 
     /// Stores the entries from the index `start` on, with their restore point. The earlier pieces are in `history`.
+    /// If it `caps` them, an empty piece follows.
     async fn store_piece(
         &mut self,
         folder: &str,
         history: &History,
         start: u64,
         point: RestorePoint,
+        caps: bool,
     ) -> Result<(), ArchiveError> {
         let (prefix, tree) = (&self.prefix, self.prefix.checkpoint());
         // A piece that begins with a segment says that all earlier segments are stored.
         let start = start - u64::from(prefix.unstored().is_some() && start == prefix.tail_start());
-        let name = PieceName { end: tree.size, start, after: short(tree.root), random: rand::random() };
+        // Of two pieces with the same entries the greater name stays, which must be the one that has the later seats.
+        let random = u64::from(point.signed.cosignatures.roster().number) << 48 | rand::random::<u64>() >> 16;
+        let name = PieceName { end: tree.size, start, after: short(tree.root), random };
         let encode = |start: u64, keys| {
             let piece =
                 Piece { base: prefix.base(), leaves: prefix.leaves(start..tree.size), point: point.clone() };
             piece.encode(&Footing { peaks: prefix.peaks(start), keys })
         };
         let keys = keys_in(&prefix.leaves(history.start_before(start)..start));
-        // Release 0.6.0 sees this empty piece and not the entries before it, so it says that its copy is cut short.
-        let empty =
-            name.crosses().then(|| (PieceName { start: tree.size, ..name }, encode(tree.size, Vec::new())));
+        // Release 0.6.0 sees only the empty piece after one that crosses, and so says that its copy is cut short.
+        let empty = (name.crosses() || caps && start < tree.size)
+            .then(|| (PieceName { start: tree.size, ..name }, encode(tree.size, Vec::new())));
         for (name, bytes) in [(name, encode(start, keys))].into_iter().chain(empty) {
             self.put(&name.path(folder), bytes).await?;
         }

@@ -9,6 +9,7 @@ use super::{
     Audit, AuditError, check_no_finding,
     evidence::{Evidence, Log},
     findings::Kind,
+    latest::Latest,
     mirror::{Fetch, Mirror},
     reading::{Feed, catch_up},
     sources::Sources,
@@ -85,7 +86,7 @@ pub async fn audit_archive(
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Audit, AuditError> {
     let mut mirror = Mirror::open(state, root).await?;
-    let evidence = Evidence::open(state)?;
+    let evidence = Evidence::open(state, &mirror).await?;
     check_no_finding(&evidence)?;
     let latest = read_checkpoints(archive).await?;
     let latest = latest.ok_or_else(|| AuditError::State("the archive is empty".into()))?;
@@ -131,7 +132,15 @@ pub async fn audit_archive(
         return Err(behind());
     }
     mirror.save().await?;
-    Ok(Audit { head: tree, cosigned: tree.size, resumed_at, kinds: mirror.kinds(), replicas: Vec::new() })
+    let archived = Some(check_not_shrunk(state, archive, log.latest).await?);
+    Ok(Audit {
+        head: tree,
+        cosigned: tree.size,
+        resumed_at,
+        archived,
+        kinds: mirror.kinds(),
+        replicas: Vec::new(),
+    })
 }
 
 /// Reads all the archive's checkpoints, and gives its newest. A damaged archive fails, since its sound beginning would
@@ -141,6 +150,25 @@ pub(super) async fn read_checkpoints(archive: &Archive) -> Result<Option<Signed>
     let latest = latest.and_then(|latest| seals.map(|()| latest)).map_err(failed)?;
     archive.check_whole().map_err(failed)?;
     Ok(latest)
+}
+
+/// Fails if an earlier audit in the folder `state` has found more in the archive than `latest`, whose size it gives.
+pub(super) async fn check_not_shrunk(
+    state: &Path,
+    archive: &Archive,
+    latest: Signed,
+) -> Result<u64, AuditError> {
+    let (file, size) = (state.join(format!("archive-{:016x}", archive.place_id())), latest.checkpoint.size);
+    let mut reached = Latest::open(file.clone())?;
+    if let Some(earlier) = reached.of(latest.cosignatures.origin).filter(|it| it.checkpoint.size > size) {
+        return Err(AuditError::State(format!(
+            "the archive has lost its newest entries: it has {size}, and had {} at an earlier audit. Run `blindnotary \
+             log backup`. If you have put an older copy in its place, delete {}",
+            earlier.checkpoint.size,
+            file.display()
+        )));
+    }
+    reached.note(latest).await.map(|()| size)
 }
 
 fn failed(error: ArchiveError) -> AuditError {

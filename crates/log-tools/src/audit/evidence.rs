@@ -12,7 +12,7 @@ use std::{
 };
 
 use blindnotary_log_client::{LogError, Signed};
-use blindnotary_trust::{Checkpoint, Epoch, Origin};
+use blindnotary_trust::{Checkpoint, Epoch, LossCause, Origin};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -39,6 +39,21 @@ struct Kept {
     lost: Vec<Origin>,
     /// The last origin at whose beginning a loss was reported.
     reported_at: Option<Origin>,
+    /// Where the log was at the first look, if that was by an audit of release 0.6.0, which kept no checkpoint.
+    audited: Option<Audited>,
+}
+
+/// What a mirror's entries say of their origin.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Audited {
+    epoch: u32,
+    has_loss: bool,
+}
+
+impl Audited {
+    fn is_after(self, origin: Origin) -> bool {
+        origin.epoch() < self.epoch || origin == Origin::Founded && self.has_loss
+    }
 }
 
 impl Kept {
@@ -64,6 +79,7 @@ impl Kept {
             origin.epoch() < known.epoch()
                 || origin.epoch() == known.epoch() && origin != known && is_first_of_epoch
         }) && (at_first || self.known().next().is_some())
+            && self.audited.is_none_or(|it| it.is_after(origin))
     }
 
     fn add(&mut self, signed: &Signed) {
@@ -121,17 +137,27 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
-    /// Opens what is kept in the folder `state`, which a mirror has locked.
-    pub fn open(state: &Path) -> Result<Self, AuditError> {
+    /// Opens what is kept in the folder `state`, which `mirror` has locked.
+    pub async fn open(state: &Path, mirror: &Mirror) -> Result<Self, AuditError> {
         let path = state.join(FILE);
         let kept = match latest::read(&path)? {
-            None => Kept::default(),
+            None if mirror.size() == 0 => Kept::default(),
+            None => {
+                let causes = mirror.loss_causes().await?;
+                let epoch =
+                    |cause: &LossCause| if let LossCause::Restore { epoch } = cause { *epoch } else { 0 };
+                let audited = Audited {
+                    epoch: causes.iter().map(epoch).max().unwrap_or(0),
+                    has_loss: !causes.is_empty(),
+                };
+                Kept { audited: Some(audited), ..Kept::default() }
+            }
             // Release 0.6.0 kept the latest checkpoint of each origin, and had done with all but the last.
             Some(bytes) if bytes.first() == Some(&latest::VERSION) => {
                 let mut all: Vec<Signed> = latest::decode(&path, latest::VERSION, &bytes)?;
                 let checkpoints = Vec::from_iter(all.pop());
                 let left = Vec::from_iter(all.iter().map(|signed| signed.cosignatures.origin));
-                Kept { checkpoints, lost: left.clone(), left, reported_at: None }
+                Kept { checkpoints, lost: left.clone(), left, ..Kept::default() }
             }
             Some(bytes) => latest::decode(&path, VERSION, &bytes)?,
         };

@@ -27,7 +27,7 @@ use blindnotary_log_client::{
     platform::{blocking, sized},
 };
 use blindnotary_net::disk;
-use blindnotary_trust::{Checkpoint, Digest, Entry, Epoch, Origin, RootKey};
+use blindnotary_trust::{Checkpoint, Digest, Entry, Epoch, LossCause, Origin, RootKey};
 use serde::{Deserialize, Serialize};
 use tlog_tiles::{Hash, HashReader};
 
@@ -178,6 +178,10 @@ impl Mirror {
 
     pub async fn root_at(&self, size: u64, sources: &impl Fetch) -> Result<Digest, AuditError> {
         self.run_fetching(sources, move |ledger| ledger.root_at(size)).await
+    }
+
+    pub async fn loss_causes(&self) -> Result<Vec<LossCause>, AuditError> {
+        self.run(Ledger::loss_causes).await
     }
 
     /// The origin that the first `size` entries must be signed under, in `epoch`.

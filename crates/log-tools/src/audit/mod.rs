@@ -17,7 +17,7 @@ use blindnotary_trust::{Checkpoint, RootKey};
 
 pub use self::archived::audit_archive;
 use self::{
-    archived::{Archived, read_checkpoints},
+    archived::{Archived, check_not_shrunk, read_checkpoints},
     evidence::Evidence,
     findings::Kind,
     mirror::Mirror,
@@ -38,6 +38,8 @@ pub struct Audit {
     pub cosigned: u64,
     /// How many entries earlier audits had checked, and this one didn't read.
     pub resumed_at: u64,
+    /// How many entries the archive has, if one was read.
+    pub archived: Option<u64>,
     /// The number of entries of each kind.
     pub kinds: BTreeMap<String, u64>,
     /// Each address with the number of entries checked there, or the reason why not all were.
@@ -96,7 +98,7 @@ pub async fn audit_with(
 ) -> Result<Audit, AuditError> {
     let epochs = fleet.into();
     let mut mirror = Mirror::open(state, epochs.root()).await?;
-    let evidence = Evidence::open(state)?;
+    let evidence = Evidence::open(state, &mirror).await?;
     // A damaged archive may still show that the log has lost entries, and that is the worse news.
     let archived = futures::future::OptionFuture::from(archive.map(read_checkpoints)).await.transpose();
     let replicas = Replicas::new(addresses, epochs, PATIENCE);
@@ -107,7 +109,8 @@ pub async fn audit_with(
     }
     check_no_finding(&evidence)?;
     let (remembered, resumed_at) = (mirror.checkpoint(), mirror.size());
-    let outcome = read_all(&mut mirror, &sources, archive.zip(archived?), &mut progress).await;
+    let archive = archive.zip(archived?);
+    let outcome = read_all(&mut mirror, &sources, archive.clone(), &mut progress).await;
     if let Err(AuditError::Violation(mut why)) = outcome.clone() {
         if resumed_at > 0 {
             // Sound entries of another history may seem to break any rule, when they are judged on top of this one.
@@ -126,8 +129,12 @@ pub async fn audit_with(
         let why = "too few replicas answered to show that the log has every checkpoint that was seen";
         return Err(LogError::Unavailable(why.into()).into());
     }
+    let archived = match archive {
+        Some((archive, Some(latest))) => Some(check_not_shrunk(state, archive, latest).await?),
+        _ => None,
+    };
     let replicas = addresses.iter().cloned().zip(sources.sizes()).collect();
-    Ok(Audit { head: mirror.checkpoint(), cosigned, resumed_at, kinds: mirror.kinds(), replicas })
+    Ok(Audit { head: mirror.checkpoint(), cosigned, resumed_at, archived, kinds: mirror.kinds(), replicas })
 }
 
 fn check_no_finding(evidence: &Evidence) -> Result<(), AuditError> {

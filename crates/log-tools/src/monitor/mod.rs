@@ -102,8 +102,9 @@ impl Monitor {
             replicas.only_signed = true;
             replicas
         });
+        let evidence = Evidence::open(state, &mirror).await?;
         let auditor = Auditor::new(mirror, Latest::open(state.join("audited"))?, submitter);
-        let watch = Watch { evidence: Evidence::open(state)?, archive: None, board };
+        let watch = Watch { evidence, archive: None, board };
         watch.show_findings();
         Ok(Self { whereabouts: Whereabouts::new(addresses, epochs), replicas, auditor, watch })
     }

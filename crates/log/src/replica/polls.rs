@@ -75,7 +75,12 @@ impl Polls {
 
     /// `status` with the revocations, and any `holders`. A caller that takes pages says which are `known` to it. It gets
     /// only the rest if those are few, and otherwise the names of the pages.
-    pub fn complete(&self, status: Status, holders: Option<Vec<Option<Holder>>>, known: Option<Cursor>) -> Reply {
+    pub fn complete(
+        &self,
+        status: Status,
+        holders: Option<Vec<Option<Holder>>>,
+        known: Option<Cursor>,
+    ) -> Reply {
         // Read second, so that none under the status's size is missing.
         let all = self.core.progress.borrow().head.revocations.clone();
         if let Some(known) = known.filter(|it| it.count > 0 && all.len().saturating_sub(it.count) < PAGE)

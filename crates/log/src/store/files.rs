@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Begins the text of every error that means damage. Raft passes on nothing of an error but its text.
 const DAMAGED: &str = "damaged data: ";
 /// A record begins with its length in 4 bytes, and its checksum in 8.
-const HEADER: usize = 12;
+pub const HEADER: usize = 12;
 /// Twice the largest batch. The search for the record behind a bad one passes over longer ones, which keeps it quick.
 const LONGEST_SOUGHT: usize = 2 << 20;
 

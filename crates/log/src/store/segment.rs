@@ -58,6 +58,8 @@ pub(super) const NAME: usize = 9;
 
 /// The kind of a time reset's term, which has its two times.
 pub(super) const TIME_RESET: u8 = 3;
+/// The kind of the term that has a loss's cause.
+pub(super) const LOSS: u8 = 6;
 /// The kind of the term that has a loss's index and its end. Its value is the loss's start.
 pub(super) const LOSS_TIMES: u8 = 7;
 /// The kind of the term of a change of seats.
@@ -86,7 +88,7 @@ impl From<Subject> for Term {
                 Self::Key(key_term(2, &record_hash(&canonical::encode(&(node, scope))).0))
             }
             Subject::TimeReset(from, to) => Self::Key(numbers_term(TIME_RESET, [from, to])),
-            Subject::Loss(cause) => Self::Key(key_term(6, &canonical::encode(&cause))),
+            Subject::Loss(cause) => Self::Key(key_term(LOSS, &canonical::encode(&cause))),
             Subject::Reseat(roster) => Self::Key(key_term(RESEAT, &canonical::encode(&roster))),
         }
     }

@@ -7,8 +7,8 @@ use std::{
 
 use blindnotary_log::{Replica, ReplicaConfig};
 use blindnotary_log_tools::{
-    Archive, ArchiveError, Archived, Archiver, LostSource, Share, Source, Whereabouts, describe,
-    fetch_for_restore, fetch_to_join,
+    Archive, ArchiveError, Archived, Archiver, Audit, AuditError, LostSource, Share, Source, Whereabouts,
+    audit_with, describe, fetch_for_restore, fetch_to_join,
 };
 use blindnotary_trust::{Entry, Scope, SessionId};
 use testbed::{copy_folder, list_folder};
@@ -404,22 +404,60 @@ async fn a_restore_from_an_archive_whose_log_time_was_ahead_counts_every_later_s
     assert!(lost[0].since_ms < kept_ms && lost[0].until_ms < kept_ms + 3_600_000, "{lost:?}");
 }
 
+async fn audit(cluster: &Cluster, state: &str) -> Result<Audit, AuditError> {
+    let (state, archive) = (cluster.path(state), reader(cluster));
+    audit_with(&state, &cluster.addresses, cluster.root.key(), Some(&archive), |_, _| ()).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the audit notices that the newest piece is gone")]
-async fn known_issue_an_audit_takes_the_loss_of_an_archives_newest_piece_for_lag() {
+async fn the_loss_of_the_newest_piece_shows_after_a_backup_and_once_an_archivers_log_is_quiet() {
+    for steps in [1, 2] {
+        let cluster = Cluster::start(1).await;
+        let archiver = if steps == 1 { archiver(&cluster) } else { archiver(&cluster).deferring() };
+        let sources = [cluster.reader(0).into()];
+        for _ in 0..2 {
+            cluster.notary().await.issue(1).await;
+            for _ in 0..steps {
+                archiver.step(&sources).await.unwrap();
+            }
+            archiver.tidy().await.unwrap();
+        }
+        assert_eq!(archiver.step(&sources).await.unwrap().sent, 0);
+        audit(&cluster, "sound").await.unwrap();
+        fs::remove_file(&objects(&cluster, "tails/founded")[1]).unwrap();
+        assert!(audit(&cluster, "first").await.unwrap_err().to_string().contains("entries that are missing"));
+        assert!(fetch_for_restore(&vault(&cluster, "vault"), &place(&cluster)).await.unwrap().is_some());
+    }
+}
+
+/// An archive from which every object of its second backup is gone, though the audit in `earlier` has seen them.
+async fn archive_that_went_back() -> Cluster {
     let cluster = Cluster::start(1).await;
-    for _ in 0..2 {
-        cluster.notary().await.issue(1).await;
+    cluster.notary().await.issue(1).await;
+    take(&cluster, 0).await.unwrap();
+    copy_folder(&place(&cluster), &cluster.path("early")).unwrap();
+    cluster.notary().await.issue(1).await;
+    for archived in [3, 6] {
+        let audit = audit(&cluster, "earlier").await.unwrap();
+        assert_eq!((audit.archived, audit.cosigned), (Some(archived), 6), "one that lags is in order");
         take(&cluster, 0).await.unwrap();
     }
-    fs::remove_file(&objects(&cluster, "tails/founded")[1]).unwrap();
-    let (state, archive) = (cluster.path("audit"), reader(&cluster));
-    let audit = blindnotary_log_tools::audit_with(
-        &state,
-        &cluster.addresses,
-        cluster.root.key(),
-        Some(&archive),
-        |_, _| (),
-    );
-    assert!(audit.await.is_err(), "the audit notices that the newest piece is gone");
+    copy_folder(&cluster.path("early"), &place(&cluster)).unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_audit_fails_while_the_archive_has_less_than_at_an_earlier_one() {
+    let cluster = archive_that_went_back().await;
+    assert!(audit(&cluster, "earlier").await.unwrap_err().to_string().contains("it has 3, and had 6"));
+    take(&cluster, 0).await.unwrap();
+    audit(&cluster, "earlier").await.unwrap();
+}
+
+/// It is, byte for byte, an archive whose next backup is due.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the audit notices that the archive has gone back")]
+async fn known_issue_a_first_audit_takes_an_archive_that_went_back_whole_for_one_that_lags() {
+    let cluster = archive_that_went_back().await;
+    assert!(audit(&cluster, "first").await.is_err(), "the audit notices that the archive has gone back");
 }

@@ -52,7 +52,7 @@ fn span(object: &Path) -> std::ops::Range<usize> {
 }
 
 impl Lost {
-    /// Whole segments, whose attestations are all by a key that the first registers, and three pieces likewise.
+    /// Whole segments, whose attestations are all by a key that the first registers, three pieces likewise, and an empty one.
     async fn new(segments: u64) -> Self {
         let mut cluster = Cluster::enroll(1).await;
         let (config, notary) = (cluster.nodes[0].config.clone(), cluster.node("early", Role::Notary).0);
@@ -148,19 +148,14 @@ fn is_attestation(entry: &Entry) -> bool {
 
 async fn harm_each_object(segments: u64, seed: u64) {
     let (mut lost, mut random) = (Lost::new(segments).await, StdRng::seed_from_u64(seed));
-    assert_eq!(lost.objects.len() as u64, 1 + 2 * segments + 3);
+    assert_eq!(lost.objects.len() as u64, 1 + 2 * segments + 4);
     let whole = lost.after(|_| ()).await;
     assert_eq!((whole.restored, whole.has_complained), (lost.entries.len() as u64, false));
     for object in lost.objects.clone() {
         let span = span(&object);
         let left = lost.after(|place| fs::remove_file(place.join(&object)).unwrap()).await;
         assert_eq!(lost.missing(&left, |index, _| !span.contains(&index)), 0, "without {object:?}");
-        // Nothing shows that the very last piece was ever there.
-        assert_eq!(
-            left.has_complained,
-            !span.is_empty() && span.end < lost.entries.len(),
-            "without {object:?}"
-        );
+        assert_eq!(left.has_complained, !span.is_empty(), "without {object:?}");
         assert_eq!(left.restored, if span.is_empty() { whole.restored } else { span.start as u64 });
 
         let sound = fs::read(lost.cluster.path("archive").join(&object)).unwrap();
@@ -215,6 +210,30 @@ async fn segments_with_neither_a_seal_nor_a_piece_give_their_attestations_and_re
         .await;
     assert_eq!(lost.missing(&left, |index, entry| (index as u64) < 2 * SEGMENT && is_attestation(entry)), 0);
     assert_eq!((left.restored, left.entries.len()), (0, 2 * 16));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_without_seals_restores_whole_whichever_part_of_its_first_piece_has_a_flipped_bit() {
+    let mut lost = Lost::new(1).await;
+    let first = lost.objects.iter().find(|it| it.starts_with("tails")).unwrap().clone();
+    let sound = fs::read(lost.cluster.path("archive").join(&first)).unwrap();
+    let leaf = lost.entries[SEGMENT as usize + 1].to_leaf();
+    let entry = sound.windows(leaf.len()).position(|it| it == leaf).unwrap();
+    let record_end = sound.len() - blindnotary_log::store::files::after_record(&sound).unwrap().len();
+    // The checksum, the segments' hash, an entry's length, kind and digest, and a signature.
+    for places in
+        [&[6][..], &[14], &[entry - 1], &[entry], &[entry + 50], &[record_end - 9], &[entry + 49, entry + 50]]
+    {
+        let harm = |place: &Path| {
+            fs::remove_dir_all(place.join("seals")).unwrap();
+            let mut bytes = sound[..record_end].to_vec();
+            places.iter().for_each(|at| bytes[*at] ^= 4);
+            fs::write(place.join(&first), bytes).unwrap();
+        };
+        let left = lost.after(harm).await;
+        let due = if places.len() == 1 { (lost.entries.len() as u64, false) } else { (0, true) };
+        assert_eq!((left.restored, left.has_complained), due, "with the bytes {places:?} changed");
+    }
 }
 
 /// The hash of that piece's entries is all that joins the segments to the later pieces' signatures.

@@ -136,7 +136,10 @@ async fn an_archiver_fetches_no_revocation_twice_and_still_hears_of_new_ones() {
     let way = Route::new(cluster.nodes[leader].config.listen).unwrap();
     let reader = || Reader::new(&way.addr().to_string(), &epochs);
     let sources = [Source::named(reader())];
-    until("it has them all", async || reader().status().await.ok().filter(|it| it.revocations.len() == all.len() + PAGE / 2)).await;
+    until("it has them all", async || {
+        reader().status().await.ok().filter(|it| it.revocations.len() == all.len() + PAGE / 2)
+    })
+    .await;
     archiver.step(&sources).await.unwrap();
     let before = way.link().bytes(Direction::Down);
     archiver.step(&sources).await.unwrap();
@@ -207,5 +210,8 @@ async fn a_running_node_gets_more_new_revocations_than_one_reply_could_bring_in_
     let revocation = cluster.root.revoke(last.certificate(), Scope::Retired);
     log.append(&Entry::Revocation(revocation.into()), deadline()).await.unwrap();
     is_open.store(true, SeqCst);
-    until("it has the last", async || (node.is_revoked(last.certificate()) && node.is_reachable()).then_some(())).await;
+    until("it has the last", async || {
+        (node.is_revoked(last.certificate()) && node.is_reachable()).then_some(())
+    })
+    .await;
 }

@@ -374,6 +374,9 @@ async fn audit(
             state.display()
         );
     }
+    if let Some(archived) = audit.archived.filter(|archived| *archived < audit.cosigned) {
+        text += &format!("\nThe archive has only the first {archived}");
+    }
     let mut checked = Vec::new();
     for (address, outcome) in &audit.replicas {
         let (line, value) = match outcome {
@@ -387,7 +390,7 @@ async fn audit(
     }
     let value = json!({
         "valid": true, "entries": size, "cosigned": audit.cosigned, "root": hash, "kinds": audit.kinds,
-        "replicas": checked, "resumed_at": audit.resumed_at,
+        "replicas": checked, "resumed_at": audit.resumed_at, "archived": audit.archived,
     });
     output.result(&value, text)
 }

@@ -3,15 +3,15 @@
 use std::{collections::BTreeSet, io};
 
 use blindnotary_log_client::{ID_LEAD, ID_LIFETIME, Subject, protocol::lost::LostInterval};
-use blindnotary_trust::Entry;
+use blindnotary_trust::{Entry, LossCause};
 
 use super::Ledger;
 use crate::{
     judge::History,
     store::{
         archive::GROUP,
-        files::unless_damaged,
-        segment::{LOSS_TIMES, TIME_RESET, numbers_of},
+        files::{decode, unless_damaged},
+        segment::{KeyTerm, LOSS, LOSS_TIMES, TIME_RESET, numbers_of},
     },
 };
 
@@ -36,6 +36,11 @@ impl Ledger {
             failure.map_or(Ok(LostInterval { since_ms, until_ms: to_ms, revocations: earlier as u64 }), Err)
         };
         losses.into_iter().map(interval).collect()
+    }
+
+    /// The cause of every loss, in no order.
+    pub fn loss_causes(&self) -> io::Result<Vec<LossCause>> {
+        self.terms(LOSS)?.iter().map(|(term, _)| decode(&term[1..])).collect()
     }
 
     /// When the log last went on after a loss, or 0.
@@ -99,14 +104,17 @@ impl Ledger {
 
     /// The two numbers of each term of one kind, with its value.
     fn rows(&self, kind: u8) -> io::Result<Vec<([u64; 2], u64)>> {
+        Ok(self.terms(kind)?.iter().map(|(term, value)| (numbers_of(term), *value)).collect())
+    }
+
+    fn terms(&self, kind: u8) -> io::Result<Vec<(KeyTerm, u64)>> {
         let (archived, recent) = {
             let tip = self.tip.read();
             let rows = tip.segments().flat_map(|segment| &segment.keys).filter(|(term, _)| term[0] == kind);
             (tip.archived(), Vec::from_iter(rows.map(|(term, value)| Ok((*term, *value)))))
         };
         let prefix = [kind];
-        let rows = self.archive.key_values(archived, &prefix).chain(recent);
-        rows.map(|row| row.map(|(term, value)| (numbers_of(&term), value))).collect()
+        self.archive.key_values(archived, &prefix).chain(recent).collect()
     }
 }
 
