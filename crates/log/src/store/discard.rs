@@ -4,7 +4,7 @@
 
 use std::{fs, io, path::Path};
 
-use blindnotary_net::disk::{self, Existing};
+use blindnotary_net::disk;
 use blindnotary_trust::Digest;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -43,7 +43,7 @@ pub(super) fn discard(path: &Path, doomed: Doomed) -> io::Result<()> {
         Doomed::End(offset) => {
             let bytes = files::read(path)?;
             let end = bytes.get(offset as usize..).unwrap_or_default();
-            disk::write(&aside(TORN)?.join(format!("{:016x}", xxh3_64(end))), end, 0o644, Existing::Replace)?;
+            files::replace(&aside(TORN)?.join(format!("{:016x}", xxh3_64(end))), end)?;
             let file = files::open_to_write(path)?;
             file.set_len(offset)?;
             return file.sync_data();

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use blindnotary_net::disk;
+use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::canonical;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,8 +49,21 @@ pub(super) fn check_sum(path: &Path, fits: bool) -> io::Result<()> {
 pub(super) fn unreadable(path: &Path, error: io::Error) -> io::Error {
     use ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound, UnexpectedEof};
     let lost = matches!(error.kind(), NotFound | UnexpectedEof | InvalidData | NotADirectory | IsADirectory);
-    let text = format!("{}: {error}", path.display());
-    if lost || is_bad_sector(&error) { damaged(text) } else { io::Error::new(error.kind(), text) }
+    if lost || is_bad_sector(&error) { damaged(at(path)(error)) } else { at(path)(error) }
+}
+
+/// For `map_err`: says which file has failed, as the system's errors don't.
+pub(super) fn at(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+pub(super) fn exists(path: &Path) -> io::Result<bool> {
+    path.try_exists().map_err(at(path))
+}
+
+/// Writes a small file durably. A crash leaves the old one or the new.
+pub(super) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    disk::write(path, bytes, 0o644, Existing::Replace).map_err(at(path))
 }
 
 fn is_bad_sector(error: &io::Error) -> bool {
@@ -101,7 +114,7 @@ pub fn may_hold_any(path: &Path) -> bool {
 pub fn remove(path: &Path) -> io::Result<()> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        outcome => outcome,
+        outcome => outcome.map_err(at(path)),
     }
 }
 
@@ -172,7 +185,7 @@ fn sync_if_readable(path: &Path) -> io::Result<()> {
     match (cfg!(unix) && (path.is_file() || path.is_dir())).then(|| File::open(path)) {
         Some(Ok(file)) => match file.sync_all() {
             Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
-            outcome => outcome,
+            outcome => outcome.map_err(at(path)),
         },
         _ => Ok(()),
     }
@@ -188,7 +201,7 @@ pub(super) fn open_to_write(path: &Path) -> io::Result<File> {
 /// After a failed sync, Linux keeps the lost bytes in its cache, and reports success for the next sync.
 pub(super) fn read_durable(path: &Path) -> io::Result<Vec<u8>> {
     let file = open_to_write(path)?;
-    file.sync_data()?;
+    file.sync_data().map_err(at(path))?;
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
     read(path)

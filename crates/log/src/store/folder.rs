@@ -26,14 +26,14 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc, time::Duration};
 
 use blindnotary_log_client::{EpochMemory, protocol::status::Signed};
-use blindnotary_net::disk::{self, Existing};
+use blindnotary_net::disk;
 use blindnotary_trust::{Epoch, PledgedEpoch, RootKey, Roster};
 use openraft::{EntryPayload, LogIdOptionExt, Membership, RaftLogReader, storage::RaftStateMachine};
 use tokio::time::{sleep, timeout};
 
 use super::{
     archive::Stretch,
-    files::{damage, damaged, read_record, remove, sync_links},
+    files::{damage, damaged, exists, read_record, remove, replace, sync_links},
     jobs::Jobs,
     label::{LABEL, Label},
     lacked,
@@ -106,7 +106,7 @@ impl Flaw {
 
     /// Makes sure that no later start uses the folder as it is.
     pub fn record(self, path: &Path, why: &str) -> io::Result<()> {
-        disk::write(&path.join(self.note()), why.as_bytes(), 0o644, Existing::Replace)
+        replace(&path.join(self.note()), why.as_bytes())
     }
 
     /// A note counts even if it can't be read.
@@ -278,7 +278,7 @@ impl Folder {
         disk::sync_folder(path)?;
         OLD_PARTS.iter().try_for_each(|part| remove(&path.join(part)))?;
         // A crash may have left the draft beside the label. If the label were then lost, the folder would be emptied.
-        if path.join(DRAFT).try_exists()? {
+        if exists(&path.join(DRAFT))? {
             end_draft(path)?;
         }
         Ok(folder)
@@ -353,7 +353,7 @@ impl Folder {
             }
             fs::remove_dir_all(part)?;
         }
-        disk::write(&path.join(DRAFT), b"", 0o644, Existing::Replace)?;
+        replace(&path.join(DRAFT), b"")?;
         disk::sync_folder(&path.join(".."))?;
         let first = first.map(|entry| Ok(Write::Append(vec![entry])));
         RaftLog::create(&path.join(BATCHES), jobs.clone(), first.into_iter())?;
@@ -417,7 +417,7 @@ pub(crate) fn relabel(
 /// rewind at one moment, and under new ids they would leave no quorum.
 pub(crate) fn rewind(path: &Path, root: RootKey) -> io::Result<()> {
     Label::expect(path, root)?;
-    disk::write(&path.join(REWINDING), &fs::read(path.join(LABEL))?, 0o644, Existing::Replace)?;
+    replace(&path.join(REWINDING), &fs::read(path.join(LABEL))?)?;
     finish_rewind(path, root)
 }
 

@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::files::damage;
+use super::files::{at, damage};
 
 pub const LOCK: &str = "lock";
 /// How many reports of damage wait at most. What is left out is met again.
@@ -48,7 +48,8 @@ pub fn busy() -> io::Error {
 impl Jobs {
     /// Fails with `ResourceBusy` if the folder is in use, by any process.
     pub fn lock(folder: &Path) -> io::Result<Arc<Self>> {
-        let file = File::options().create(true).append(true).open(folder.join(LOCK))?;
+        let path = folder.join(LOCK);
+        let file = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
         match file.try_lock() {
             Ok(()) => Ok(Arc::new(Self {
                 _lock: file,

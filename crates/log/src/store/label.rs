@@ -2,12 +2,11 @@
 
 use std::{fs, io, path::Path};
 
-use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::{PledgedEpoch, RootKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::files::{check_sum, damaged, unreadable};
+use super::files::{check_sum, damaged, replace, unreadable};
 use crate::{consensus::lineage::Lineage, raft::types::RaftId};
 
 pub const LABEL: &str = "replica.toml";
@@ -67,7 +66,7 @@ impl Label {
         };
         let label = Self { version, root, id, marked: true, lineage, record, checksum: None };
         let text = with_checksum(&toml::to_string(&label).map_err(io::Error::other)?);
-        disk::write(&path.join(LABEL), text.as_bytes(), 0o644, Existing::Replace)
+        replace(&path.join(LABEL), text.as_bytes())
     }
 
     /// The label of the folder at `path`, if it has one. Fails for another fleet's, and for a later release's.

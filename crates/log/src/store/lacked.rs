@@ -6,7 +6,6 @@
 use std::{fs, io, path::Path};
 
 use blindnotary_log_client::protocol::status::Signed;
-use blindnotary_net::disk::{self, Existing};
 
 use super::files;
 
@@ -20,7 +19,7 @@ pub(crate) fn read(folder: &Path) -> Option<Signed> {
 pub(crate) fn write(folder: &Path, signed: Option<&Signed>) -> io::Result<()> {
     let path = folder.join(LACKED);
     match signed {
-        Some(signed) => disk::write(&path, &files::record(signed), 0o644, Existing::Replace),
+        Some(signed) => files::replace(&path, &files::record(signed)),
         None => files::remove(&path),
     }
 }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use blindnotary_log_client::Subject;
-use blindnotary_net::disk::{self, Existing};
+use blindnotary_net::disk;
 use blindnotary_trust::Entry;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -257,7 +257,7 @@ pub(super) fn keep<T: Serialize + DeserializeOwned>(
     if earlier.is_empty() || all.len() > earlier.len() {
         let mut bytes = files::record(&all);
         bytes.extend(Signers::of_any([signers, earlier_signers]).iter().flat_map(files::record));
-        disk::write(&path, &bytes, 0o644, Existing::Replace)?;
+        files::replace(&path, &bytes)?;
     }
     // A killed process may not have synced either name.
     [&inner, folder].into_iter().try_for_each(disk::sync_folder)

@@ -10,7 +10,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use blindnotary_net::disk::{self, Existing};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{self, check_sum, decode};
@@ -30,14 +29,14 @@ pub struct Mark {
 
 impl Mark {
     pub fn create(path: &Path, last: Option<LogId>) -> io::Result<()> {
-        disk::write(path, &encode(last), 0o644, Existing::Replace)
+        files::replace(path, &encode(last))
     }
 
     pub fn open(path: &Path) -> io::Result<Self> {
         let bytes = files::read(path)?;
         let last = decode(&bytes).map_or(None, |Written(last)| last);
         check_sum(path, bytes == encode(last))?;
-        Ok(Self { path: path.into(), file: File::options().write(true).open(path)?, last })
+        Ok(Self { path: path.into(), file: files::open_to_write(path)?, last })
     }
 
     /// Checks that the file holds what was last written.

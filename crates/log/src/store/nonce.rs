@@ -13,7 +13,7 @@ use std::{
     path::Path,
 };
 
-use blindnotary_net::disk::{self, Existing};
+use blindnotary_net::disk;
 use blindnotary_trust::FolderNonce;
 
 use super::{
@@ -52,7 +52,7 @@ pub fn draw(path: &Path) -> io::Result<FolderNonce> {
 
 /// Keeps replicas off the folder until it adopts an epoch. After a crash here nobody has seen its description.
 pub fn fence(path: &Path) -> io::Result<()> {
-    disk::write(&path.join(DESCRIBED), b"", 0o644, Existing::Replace)
+    files::replace(&path.join(DESCRIBED), b"")
 }
 
 /// Lets a replica start on the folder again. The caller syncs the folder.
@@ -62,7 +62,7 @@ pub fn unfence(path: &Path) -> io::Result<()> {
 
 /// Fails if the folder, or the one that it is a copy of, was described and has not adopted an epoch since.
 pub(crate) fn check_unfenced(path: &Path) -> io::Result<()> {
-    if path.join(DESCRIBED).try_exists()? && path.join(NONCE).try_exists()? {
+    if files::exists(&path.join(DESCRIBED))? && files::exists(&path.join(NONCE))? {
         return Err(io::Error::other(
             "it was described for a restore, which would drop whatever it confirmed now; run once with --adopt. To \
              give the restore up, first empty every data folder that has adopted it, and then delete the file `nonce` \

@@ -38,6 +38,7 @@ pub fn read(folder: &Path) -> Option<Seen> {
 
 /// Writes in place and within one sector, so a power cut leaves this tree or an earlier one.
 pub(crate) fn write(folder: &Path, seen: Seen) -> io::Result<()> {
-    let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(SEEN))?;
-    file.write_all(&files::record(&(FORM, seen)))
+    let path = folder.join(SEEN);
+    let file = File::options().write(true).create(true).truncate(false).open(&path);
+    file.and_then(|mut file| file.write_all(&files::record(&(FORM, seen)))).map_err(files::at(&path))
 }

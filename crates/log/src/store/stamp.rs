@@ -71,7 +71,7 @@ impl Stamp {
 
     fn read(&self) -> io::Result<Provenance> {
         let path = self.config.data_dir.join(STAMP);
-        if !path.try_exists()? {
+        if !files::exists(&path)? {
             return Ok(Provenance::Unknown);
         }
         let expected = self.hash(&fs::metadata(&path)?)?;
@@ -88,7 +88,7 @@ impl Stamp {
         let mut file = File::create_new(&draft)?;
         file.write_all(&self.hash(&file.metadata()?)?)?;
         file.sync_all()?;
-        fs::rename(draft, path)?;
+        fs::rename(draft, &path).map_err(files::at(&path))?;
         disk::sync_folder(&self.config.data_dir)
     }
 

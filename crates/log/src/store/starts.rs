@@ -4,7 +4,6 @@
 
 use std::{fs, io, path::Path};
 
-use blindnotary_net::disk::{self, Existing};
 
 use super::files;
 use crate::consensus::starts::Starts;
@@ -22,5 +21,5 @@ pub(crate) fn read(folder: &Path) -> Starts {
 
 /// A crash leaves the old claims or the new.
 pub(crate) fn write(folder: &Path, starts: &Starts) -> io::Result<()> {
-    disk::write(&folder.join(STARTS), &files::record(starts), 0o644, Existing::Replace)
+    files::replace(&folder.join(STARTS), &files::record(starts))
 }

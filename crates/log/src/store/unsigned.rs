@@ -9,7 +9,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::canonical;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,13 +22,20 @@ const ADOPTION: &str = "adoption";
 /// earlier folder, over which this one was copied.
 pub(super) fn is_superseded(path: &Path, lineage: &Lineage) -> io::Result<bool> {
     let file = path.join(SUPERSEDED);
-    let is_later = || read(&file).is_none_or(|heard| heard.seems_later_than(lineage));
-    Ok(lineage.is_unsigned() && file.try_exists()? && is_later())
+    if !lineage.is_unsigned() || !files::exists(&file)? {
+        return Ok(false);
+    }
+    let bytes = fs::read(&file).map_err(files::at(&file))?;
+    let heard = files::records::<Lineage>(&bytes).next();
+    if heard.is_none() {
+        tracing::error!(file = %file.display(), "a file is damaged, and is taken to tell of a later restore");
+    }
+    Ok(heard.is_none_or(|(_, heard)| heard.seems_later_than(lineage)))
 }
 
 /// Records that the history `later` has ended the folder's. A crash leaves the whole record or none.
 pub(crate) fn supersede(path: &Path, later: &Lineage) -> io::Result<()> {
-    disk::write(&path.join(SUPERSEDED), &files::record(later), 0o644, Existing::Replace)
+    files::replace(&path.join(SUPERSEDED), &files::record(later))
 }
 
 /// Whether the host's last `--adopt` came after the folder's own, and the folder hasn't been in use here since.
@@ -41,7 +47,7 @@ pub(super) fn is_replaced(config: &ReplicaConfig, seat: u8, lineage: &Lineage) -
 /// Records that the folder is in use on this host. A crash leaves the old record or the new.
 pub(super) fn vouch(config: &ReplicaConfig, seat: u8, lineage: &Lineage) -> io::Result<()> {
     let Some((_, wanted)) = missing_adoption(config, seat, lineage) else { return Ok(()) };
-    disk::write(&config.data_dir.join(ADOPTION), &wanted, 0o644, Existing::Replace)
+    files::replace(&config.data_dir.join(ADOPTION), &wanted)
 }
 
 /// The time in the host's note, and what `adoption` should hold, unless it does.

@@ -5,7 +5,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use blindnotary_net::disk::{self, Existing};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -132,7 +131,7 @@ impl CatalogFile {
         let kept = catalog.segments[..segments as usize].iter().cloned().map(Record::Segment);
         let kept = kept.chain(merged.map(|(index, len)| Record::Merged(index.level, len)));
         let bytes: Vec<_> = kept.flat_map(|record| files::record(&record)).collect();
-        disk::write(&self.path, &bytes, 0o644, Existing::Replace)?;
+        files::replace(&self.path, &bytes)?;
         let (file, catalog) = Self::open(&self.path)?;
         *self = file;
         Ok(catalog)

@@ -125,7 +125,9 @@ impl Archive {
     pub fn open(path: &Path, height: u8) -> io::Result<Self> {
         let (file, catalog) = CatalogFile::open(&path.join(CATALOG))?;
         // The files of a folder that is lost count as missing, and need it back to be mended.
-        [SEGMENTS, KEYS].iter().try_for_each(|folder| disk::create_folder(&path.join(folder)))?;
+        for folder in [SEGMENTS, KEYS].map(|name| path.join(name)) {
+            disk::create_folder(&folder).map_err(super::files::at(&folder))?;
+        }
         Ok(Self::new(path, height, file, catalog))
     }
 

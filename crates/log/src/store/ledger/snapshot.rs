@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use blindnotary_net::disk::{self, Existing};
+use blindnotary_net::disk;
 use serde::{Deserialize, Serialize};
 
 use super::Head;
@@ -93,7 +93,7 @@ impl SnapshotFiles {
             self.tail.end = size;
             self.tail_bytes += leaves.bytes().len() as u64;
         }
-        disk::write(&self.folder.join(SNAPSHOT), &files::record(snapshot), 0o644, Existing::Replace)?;
+        files::replace(&self.folder.join(SNAPSHOT), &files::record(snapshot))?;
         if is_new {
             // A crash may also have left a later tail, or the draft of a snapshot.
             let is_left = |name: &String| name.starts_with(".tmp") || name.starts_with("tail-");

@@ -4,7 +4,6 @@
 
 use std::io;
 
-use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::Checkpoint;
 
 use crate::store::{active_keys::ActiveKeys, archive::Archive, files};
@@ -23,7 +22,7 @@ pub(super) fn keep(archive: &Archive, segments: u64) -> io::Result<()> {
         && read(archive, segments).is_none()
         && let Some(list) = archive.checkpoint(segments).zip(archive.active_keys(segments).ok())
     {
-        disk::write(&archive.path.join(NAME), &files::record(&list), 0o644, Existing::Replace)?;
+        files::replace(&archive.path.join(NAME), &files::record(&list))?;
     }
     Ok(())
 }
