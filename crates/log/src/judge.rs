@@ -49,6 +49,15 @@ pub trait History {
     fn floor_ms(&self) -> Result<u64, Self::Error>;
 }
 
+/// A time that log time had reached when it took `entry`, give or take a few seconds, if the entry shows one.
+pub fn date_ms(entry: &Entry) -> Option<u64> {
+    match entry {
+        Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => Some(session.time_ms()),
+        Entry::Loss(loss) => Some(loss.to_ms),
+        _ => None,
+    }
+}
+
 /// The key that `entry` registers.
 pub fn registered(entry: Entry) -> Option<Box<KeyCertificate>> {
     if let Entry::KeyRegistered(key) = entry { Some(key) } else { None }

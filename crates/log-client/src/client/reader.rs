@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, Epoch, GoneWord, Origin, SessionId};
+use blindnotary_trust::{
+    Certificate, Checkpoint, Digest, Entry, Epoch, GoneWord, Origin, Receipt, SessionId,
+};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 
@@ -231,6 +233,15 @@ impl Reader {
     /// release 0.6.0 a replica takes none from a reader.
     pub async fn show(&self, signed: &Signed) {
         self.remote.call(&Request::Confirmed(signed.clone().into()), PATIENCE).await.ok();
+    }
+
+    /// [Shows](Self::show) the checkpoint in an entry's receipt. The entry's date can tell a history that came after the
+    /// log's last declaration from one that this gave up.
+    pub async fn show_dated(&self, entry: &Entry, receipt: &Receipt) {
+        if self.status().await.is_ok_and(|status| status.level >= level::DATING) {
+            let request = Request::ConfirmedSince((entry.clone(), receipt.clone()).into());
+            self.remote.call(&request, PATIENCE).await.ok();
+        }
     }
 
     /// The replica's own tree head, and the latest cosigned one that it has. Neither is verified.

@@ -15,5 +15,7 @@ pub const MARKING: u8 = 9;
 pub const COMPLETING: u8 = 9;
 /// From this level on, a replica gives a restore point without its revocations.
 pub const BARE_POINTS: u8 = 9;
+/// From this level on, a replica dates a stranger's checkpoint by an entry under it.
+pub const DATING: u8 = 9;
 /// This release's level.
 pub const CURRENT: u8 = 9;

@@ -169,6 +169,8 @@ pub enum Request<P: Peering = Outside> {
     PagedHolders,
     /// [`Self::RestorePoint`], without the revocations.
     BareRestorePoint,
+    /// [`Self::Confirmed`] for the checkpoint in this entry's receipt. It was signed no earlier than the entry is dated.
+    ConfirmedSince(Box<(Entry, Receipt)>),
 }
 
 impl<P: Peering> Request<P> {

@@ -3,9 +3,9 @@
 
 use std::{collections::BTreeSet, mem::take, sync::Arc};
 
-use blindnotary_log::{protocol::backup::RestorePoint, store::leaves::Leaves};
+use blindnotary_log::{judge::date_ms, protocol::backup::RestorePoint, store::leaves::Leaves};
 use blindnotary_log_client::Signed;
-use blindnotary_trust::Checkpoint;
+use blindnotary_trust::{Checkpoint, Entry, Origin, Receipt};
 use futures::{StreamExt, stream};
 
 use super::{
@@ -50,6 +50,17 @@ impl History {
         let RestorePoint { saved, signed, .. } = self.point.as_ref()?;
         let term = saved.applied.map_or(0, |batch| batch.leader_id.term);
         Some((signed.cosignatures.origin.epoch(), term, signed.checkpoint.size))
+    }
+
+    /// The last entry of its tail that has a date, with a receipt. The first origin needs none, since it follows no loss.
+    pub fn last_dated(&self) -> Option<(Entry, Receipt)> {
+        let Signed { checkpoint, cosignatures } = self.point.as_ref()?.signed.clone();
+        (cosignatures.origin != Origin::Founded && checkpoint == self.prefix.checkpoint()).then_some(())?;
+        let tail = self.prefix.tail();
+        let mut entries = (0..tail.count()).rev().filter_map(|at| Some((at, tail.entry(at).ok()?)));
+        let (position, entry) = entries.find(|(_, entry)| date_ms(entry).is_some())?;
+        let index = self.prefix.tail_start() + position;
+        Some((entry, Receipt { index, path: self.prefix.path_to(index), checkpoint, cosignatures }))
     }
 
     /// The pieces that are needless, since another has been read back.

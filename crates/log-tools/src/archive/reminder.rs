@@ -3,10 +3,11 @@
 //! If every disk goes back to a snapshot, or to before a restore, and the notaries restart too, only the archive
 //! remembers. Each replica judges what it is shown for itself, so the archiver needs no key.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindnotary_log_client::{EpochMemory, Reader, Signed};
-use futures::future::join_all;
+use blindnotary_trust::{Entry, Origin, Receipt};
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -18,12 +19,27 @@ use super::{
 /// A replica goes on judging without its caller, and a silent one mustn't keep the others from hearing again.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+/// How far one history goes.
+#[derive(Clone)]
+pub(super) struct End {
+    pub signed: Signed,
+    /// An entry that shows when it got there.
+    pub dated: Option<(Entry, Receipt)>,
+}
+
+impl End {
+    async fn show(&self, replica: &Reader) {
+        let dated = self.dated.as_ref().map(|(entry, receipt)| replica.show_dated(entry, receipt));
+        futures::join!(replica.show(&self.signed), OptionFuture::from(dated));
+    }
+}
+
 /// Stops a log that has gone back behind an archive. Its calls can run beside each other, and beside the archiver's steps.
 pub struct Reminder<'a> {
     archiver: &'a Archiver,
     epochs: &'a EpochMemory,
     /// The last sound piece of each history, by the name of its folder.
-    ends: Mutex<BTreeMap<String, (PieceName, Signed)>>,
+    ends: Mutex<BTreeMap<String, (PieceName, End)>>,
 }
 
 impl<'a> Reminder<'a> {
@@ -44,7 +60,13 @@ impl<'a> Reminder<'a> {
                     Piece::open(&bytes.unwrap_or_default(), &archive.root, &folder, &name)
                 {
                     self.epochs.learn(point.record.as_slice()).await;
-                    self.ends.lock().insert(folder.clone(), (name, point.signed));
+                    let dated = match point.signed.cosignatures.origin {
+                        Origin::Resumed { epoch, .. } if epoch >= self.epochs.latest_number() => {
+                            archive.anew(Arc::default()).history(&folder).await?.last_dated()
+                        }
+                        _ => None,
+                    };
+                    self.ends.lock().insert(folder.clone(), (name, End { signed: point.signed, dated }));
                     break;
                 }
             }
@@ -57,8 +79,8 @@ impl<'a> Reminder<'a> {
         let ends = self.ends.lock().clone().into_iter().map(|(folder, (_, end))| (folder, end));
         let mut ends = BTreeMap::from_iter(ends);
         ends.extend(self.archiver.last_end());
-        ends.retain(|_, end| end.cosignatures.origin.epoch() >= self.epochs.latest_number());
-        let calls = replicas.iter().flat_map(|replica| ends.values().map(|end| replica.show(end)));
+        ends.retain(|_, end| end.signed.cosignatures.origin.epoch() >= self.epochs.latest_number());
+        let calls = replicas.iter().flat_map(|replica| ends.values().map(|end| end.show(replica)));
         join_all(calls.map(|call| timeout(PATIENCE, call))).await;
     }
 }

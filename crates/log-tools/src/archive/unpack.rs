@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 use blindnotary_log::{
     ReplicaConfig,
     consensus::lineage::Lineage,
+    judge::date_ms,
     raft::{
         plan::Plan,
         types::{LogId, Member, Members, Membership, RaftId, Vote},
@@ -146,12 +147,8 @@ impl Shelf {
             let (leaves, mut time_ms) = (self.archive.leaves(prefix, number).await?, None);
             for position in 0..leaves.count() {
                 time_ms = match leaves.entry(position)? {
-                    Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => {
-                        time_ms.max(Some(session.time_ms()))
-                    }
-                    Entry::Loss(loss) => time_ms.max(Some(loss.to_ms)),
                     Entry::TimeReset { from_ms, to_ms } => Some(time_ms.unwrap_or(from_ms).min(to_ms)),
-                    _ => time_ms,
+                    entry => time_ms.max(date_ms(&entry)),
                 };
             }
             if let Some(time_ms) = time_ms {

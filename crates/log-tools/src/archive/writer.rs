@@ -28,6 +28,7 @@ use super::{
     layout::{self, HEIGHT, LABEL, Piece, PieceName, SEGMENT, SegmentName, TAILS, folder_of, short},
     point::{self, Source},
     prefix::Prefix,
+    reminder::End,
     reread::Share,
     seal::{Footing, Seal, Warrant, keys_in},
     store::Store,
@@ -248,11 +249,11 @@ impl Archiver {
         &self.archive
     }
 
-    /// The folder of the history that the last step read back, and that history's checkpoint.
-    pub(super) fn last_end(&self) -> Option<(String, Signed)> {
+    /// The folder of the history that the last step read back, and that history's end.
+    pub(super) fn last_end(&self) -> Option<(String, End)> {
         let last = self.last.lock();
         let (folder, history) = last.as_ref()?;
-        Some((folder.clone(), history.furthest.clone()?))
+        Some((folder.clone(), End { signed: history.furthest.clone()?, dated: history.last_dated() }))
     }
 
     /// Stores the segment that a step has filled and left, if one has. Gives the number of bytes.

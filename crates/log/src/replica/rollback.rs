@@ -45,6 +45,8 @@ const AGAIN: Duration = Duration::from_secs(1);
 const LONG_AGO: u64 = 0;
 /// The date of one that has been found lost before, and so came after them all.
 const LATELY: u64 = u64::MAX;
+/// How far log time may be ahead of one replica's clock, and still count as right.
+const CLOCK_ERROR_MS: u64 = 60_000;
 
 /// What a replica has made of the checkpoints that it was shown.
 #[derive(Default)]
@@ -89,8 +91,15 @@ async fn hear(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed, signed
 }
 
 /// Judges a checkpoint of any age from a caller without a certificate, such as an archiver. It can hold up only the
-/// first signature after a start, and only with a genuine checkpoint.
-pub(super) async fn hear_stranger(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed) {
+/// first signature after a start, and only with a genuine checkpoint. `since_ms` is the date of an entry under it.
+pub(super) async fn hear_stranger(
+    core: &Core,
+    issuer: &Issuer,
+    folder: &Path,
+    shown: Signed,
+    since_ms: Option<u64>,
+) {
+    let signed_ms = since_ms.unwrap_or(LONG_AGO);
     let _judging = match core.caught_up.get() {
         Some(_) => None,
         None if is_genuine(core, &shown) => Some(core.rollback.judging.read().await),
@@ -99,8 +108,8 @@ pub(super) async fn hear_stranger(core: &Core, issuer: &Issuer, folder: &Path, s
     while core.caught_up.get().is_none() {
         sleep(RETRY).await;
     }
-    if lacks(core, &shown, LONG_AGO).await == Some(true) && is_genuine(core, &shown) {
-        judge(core, issuer, folder, shown, LONG_AGO).await;
+    if lacks(core, &shown, signed_ms).await == Some(true) && is_genuine(core, &shown) {
+        judge(core, issuer, folder, shown, signed_ms).await;
     }
 }
 
@@ -246,29 +255,33 @@ async fn lacks(
     if origin::of_tree(core, size).await? == cosignatures.origin {
         return Some(true);
     }
+    let declared_ms = core.read(|ledger| ledger.floor_ms()).await.ok()?;
+    // A declaration that is dated in the future dates nothing. The reset that had put that right may be among what is lost.
+    let is_earlier = signed_ms == LONG_AGO
+        || signed_ms < declared_ms && declared_ms <= core.clock.now_ms().saturating_add(CLOCK_ERROR_MS);
     let (record, origin, theirs) = (core.epoch.clone(), cosignatures.origin, theirs.size);
-    core.read(move |ledger| Ok(!is_given_up(ledger, record.as_ref(), size, (origin, theirs, signed_ms))?))
+    core.read(move |ledger| Ok(!is_given_up(ledger, record.as_ref(), size, (origin, theirs, is_earlier))?))
         .await
         .ok()
 }
 
 /// Whether a declaration among the first `size` entries has given up the tree of this epoch with that origin and size.
+/// That tree `is_earlier` if its date is before the last loss's.
 ///
 /// An origin that the log never had may be that of a later declaration, which a rollback has undone.
 fn is_given_up(
     ledger: &Ledger,
     epoch: Option<&Epoch>,
     size: u64,
-    (origin, theirs, signed_ms): (Origin, u64, u64),
+    (origin, theirs, is_earlier): (Origin, u64, bool),
 ) -> io::Result<bool> {
     let restore =
         ledger.find(Subject::Loss(LossCause::Restore { epoch: origin.epoch() }))?.map(|(index, _)| index);
     let Some(mut loss) = ledger.last_loss(size)?.filter(|last| Some(*last) != restore) else {
         return Ok(false);
     };
-    let declared_ms = ledger.last_loss_ms()?;
     // A tree that went on from the last declaration would be later than that, and longer.
-    if origin == Origin::Founded || signed_ms < declared_ms || theirs <= loss + 1 {
+    if origin == Origin::Founded || is_earlier || theirs <= loss + 1 {
         return Ok(true);
     }
     while let Some(earlier) = ledger.last_loss(loss)? {

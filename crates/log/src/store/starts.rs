@@ -4,7 +4,6 @@
 
 use std::{fs, io, path::Path};
 
-
 use super::files;
 use crate::consensus::starts::Starts;
 

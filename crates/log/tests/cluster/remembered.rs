@@ -1,6 +1,8 @@
 //! Entries that every disk has forgotten, and that a notary which ran on remembers, or an archive.
 
-use blindnotary_log_client::{EpochMemory, LogClient, Reader, Signed};
+use std::{sync::atomic::Ordering::Relaxed, time::Instant};
+
+use blindnotary_log_client::{EpochMemory, LogClient, Reader, Signed, Status, WallClock};
 use blindnotary_log_tools::{Archiver, Reminder, Source};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{
@@ -16,6 +18,8 @@ use crate::{
 
 /// The number of the request that shows a checkpoint.
 const CONFIRMED: u8 = 30;
+/// And of the one that also says how old it is.
+const CONFIRMED_AGO: u8 = 39;
 
 fn roll_all_back(cluster: &mut Cluster) {
     power_cut(cluster, |cluster| (0..3).for_each(|seat| revert(cluster, "first", seat)));
@@ -191,22 +195,88 @@ async fn is_noticed_after(cluster: &mut Cluster, meanwhile: impl AsyncFnOnce(&mu
     });
 }
 
+/// Cuts the power, declares seat 2 gone, logs a session, and brings the seat back.
+async fn go_on_by_a_word(cluster: &mut Cluster) {
+    cluster.await_leader().await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    (0..2).for_each(|seat| cluster.boot(seat));
+    cluster.declare_gone(&[2]).await;
+    let issued = cluster.notary().await.in_touch().await.issue(1).await;
+    cluster.boot(2);
+    cluster.verify(&issued).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rollback_that_undoes_only_the_later_of_two_declarations_is_noticed() {
     let mut cluster = snapshotted_log().await;
-    for is_first in [true, false] {
-        cluster.await_leader().await;
-        (0..3).for_each(|seat| cluster.crash(seat));
-        (0..2).for_each(|seat| cluster.boot(seat));
-        cluster.declare_gone(&[2]).await;
-        let issued = cluster.notary().await.in_touch().await.issue(1).await;
-        cluster.boot(2);
-        cluster.verify(&issued).await;
-        if is_first {
+    go_on_by_a_word(&mut cluster).await;
+    power_cut(&mut cluster, |cluster| snapshot(cluster, "first"));
+    go_on_by_a_word(&mut cluster).await;
+    is_noticed_after(&mut cluster, async |cluster| roll_all_back(cluster)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_is_if_the_earlier_was_dated_ahead_whether_or_not_the_reset_of_log_time_is_lost_too() {
+    for is_reset_lost in [false, true] {
+        let mut cluster = snapshotted_log().await;
+        let set_clocks =
+            |cluster: &Cluster, ms| cluster.nodes.iter().for_each(|it| it.skew.store(ms, Relaxed));
+        set_clocks(&cluster, 7_200_000);
+        go_on_by_a_word(&mut cluster).await;
+        if is_reset_lost {
             power_cut(&mut cluster, |cluster| snapshot(cluster, "first"));
         }
+        set_clocks(&cluster, 0);
+        let (_, log) = cluster.node("operator", Role::Operator);
+        until("log time is reset", async || {
+            let Status { time_ms, clock_ms, .. } = log.status(deadline()).await.ok()?;
+            if time_ms < WallClock::default().now_ms() + 3_600_000 {
+                return Some(());
+            }
+            log.append(&Entry::TimeReset { from_ms: time_ms, to_ms: clock_ms }, deadline()).await.ok();
+            None
+        })
+        .await;
+        drop(log);
+        if !is_reset_lost {
+            power_cut(&mut cluster, |cluster| snapshot(cluster, "first"));
+        }
+        go_on_by_a_word(&mut cluster).await;
+        let shown = cluster.reader(cluster.await_leader().await).signed().await.unwrap();
+        let (caller, signed_at) = (cluster.node("caller", Role::Notary).0, Instant::now());
+        roll_all_back(&mut cluster);
+        cluster.await_leader().await;
+        let age_ms = signed_at.elapsed().as_millis() as u64;
+        ask_raw(cluster.reader(0).address(), &caller, (CONFIRMED_AGO, shown, age_ms)).await.unwrap();
+        await_alarms(&cluster).await;
     }
-    is_noticed_after(&mut cluster, async |cluster| roll_all_back(cluster)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archiver_stops_a_rollback_that_undoes_a_later_declaration_but_none_that_a_later_one_follows() {
+    for is_given_up in [false, true] {
+        let mut cluster = snapshotted_log().await;
+        go_on_by_a_word(&mut cluster).await;
+        power_cut(&mut cluster, |cluster| snapshot(cluster, "first"));
+        go_on_by_a_word(&mut cluster).await;
+        // This history is longer than the next will be at its declaration, so only its date tells them apart.
+        let last = cluster.notary().await.in_touch().await.issue(5).await.remove(4);
+        archive(&cluster).await;
+        roll_all_back(&mut cluster);
+        if is_given_up {
+            go_on_by_a_word(&mut cluster).await;
+            let mut misdated = last.entry();
+            if let Entry::Attestation { session, .. } = &mut misdated {
+                *session = cluster.notary().await.session(0);
+            }
+            for (seat, entry) in [last.entry(), misdated].iter().enumerate() {
+                cluster.reader(seat).show_dated(entry, &last.receipt).await;
+                assert!(!cluster.reader(seat).needs().await.unwrap().is_rolled_back);
+            }
+        } else {
+            remind_until(&cluster, await_alarms(&cluster)).await;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

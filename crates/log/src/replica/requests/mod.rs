@@ -209,6 +209,7 @@ impl Desk {
             | Request::AwaitReceipt(_) => self.answer_writer(caller, request).await,
             Request::Confirmed(_)
             | Request::ConfirmedAgo(..)
+            | Request::ConfirmedSince(_)
             | Request::KeyDigests
             | Request::ActiveKeys
             | Request::KeysRegistered

@@ -2,12 +2,16 @@
 
 use blindnotary_log_client::{
     Refusal,
-    protocol::{message::Obstacle, status::State},
+    protocol::{
+        message::Obstacle,
+        status::{Signed, State},
+    },
 };
 use blindnotary_trust::{Certificate, Role};
 
 use super::{Desk, No};
 use crate::{
+    judge::date_ms,
     protocol::{Reply, Request},
     replica::rollback,
 };
@@ -21,7 +25,14 @@ impl Desk {
         let core = &self.core;
         match request {
             Request::Confirmed(signed) if caller.is_none() => {
-                Box::pin(rollback::hear_stranger(core, &self.issuer, &self.folder, *signed)).await;
+                Box::pin(rollback::hear_stranger(core, &self.issuer, &self.folder, *signed, None)).await;
+                Ok(Reply::Noted)
+            }
+            Request::ConfirmedSince(shown) => {
+                let (entry, receipt) = *shown;
+                let since_ms = date_ms(&entry).filter(|_| receipt.verify_inclusion(&entry).is_ok());
+                let signed = Signed { checkpoint: receipt.checkpoint, cosignatures: receipt.cosignatures };
+                Box::pin(rollback::hear_stranger(core, &self.issuer, &self.folder, signed, since_ms)).await;
                 Ok(Reply::Noted)
             }
             Request::Confirmed(signed) => {

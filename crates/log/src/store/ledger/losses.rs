@@ -43,11 +43,6 @@ impl Ledger {
         self.terms(LOSS)?.iter().map(|(term, _)| decode(&term[1..])).collect()
     }
 
-    /// When the log last went on after a loss, or 0.
-    pub fn last_loss_ms(&self) -> io::Result<u64> {
-        Ok(self.rows(LOSS_TIMES)?.into_iter().max().map_or(0, |([_, to_ms], _)| to_ms))
-    }
-
     /// A time that had truly come by the end of what survived the loss at `index`. Log time was `from_ms` then, but it
     /// may have been ahead, and the lost history may have reset it. Notaries admit no session at such a time.
     fn last_alive_ms(&self, index: u64, from_ms: u64) -> io::Result<u64> {

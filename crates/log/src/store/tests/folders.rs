@@ -177,3 +177,18 @@ fn the_label_of_an_epoch_keeps_its_form() {
     Label::write(dir.path(), root, id, lineage, record).unwrap();
     assert_eq!(fs::read_to_string(file).unwrap(), sample);
 }
+
+#[tokio::test]
+async fn a_file_that_keeps_a_folder_from_opening_is_named() {
+    let root = Fleet::new().root.key();
+    for name in ["lock", "superseded", "replica.toml.new", "entries/keys", "entries/segments", "confirmed"] {
+        let dir = tempfile::tempdir().unwrap();
+        drop(Folder::open(dir.path(), root, 0, false).unwrap());
+        folder::await_closed(dir.path()).await;
+        let file = dir.path().join(name);
+        files::remove(&file).unwrap();
+        std::os::unix::fs::symlink(&file, &file).unwrap();
+        let refusal = Folder::open(dir.path(), root, 0, false).err().unwrap().to_string();
+        assert!(refusal.contains(file.to_str().unwrap()), "{name}: {refusal}");
+    }
+}

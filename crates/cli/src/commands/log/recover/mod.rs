@@ -11,7 +11,7 @@ use blindnotary_log_client::{LostInterval, Reader};
 use blindnotary_log_tools::{Archive, LostSource, LostSourceError};
 use blindnotary_net::FleetDir;
 use blindnotary_proof::FleetAttestations;
-use blindnotary_trust::{RootKey, Trust};
+use blindnotary_trust::{Epoch, Restore, RootKey, Trust};
 use rayon::prelude::*;
 
 use self::{intake::Intake, unconfirmed::Unconfirmed};
@@ -55,8 +55,11 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<(), Failure> {
     let fleet = &authority.fleet;
     let log = deploy::operator_log(fleet)?;
-    let noted = log.lost_intervals(deadline()).await.map_err(log_failure)?;
+    let mut noted = log.lost_intervals(deadline()).await.map_err(log_failure)?;
     let status = log.status(deadline()).await.map_err(log_failure)?;
+    if let Some(restore) = crate::memory::fleets_epochs(fleet).latest().as_ref().and_then(Epoch::restore) {
+        reach_signature(&mut noted, restore);
+    }
     let mut trust = authority.trust()?;
     trust.add_revocations(status.revocations.clone()).map_err(invalid)?;
 
@@ -145,6 +148,13 @@ fn open_proofs(files: &[PathBuf], root: RootKey) -> Vec<Result<FleetAttestations
     files.par_iter().map(open).collect()
 }
 
+/// Has the loss of `restore` last until the root signed that. The log dates its end by the new hosts' clocks, which may be slow.
+fn reach_signature(noted: &mut [LostInterval], restore: &Restore) {
+    if let Some(loss) = noted.iter_mut().rfind(|it| it.since_ms <= restore.copy_ends_ms) {
+        loss.until_ms = loss.until_ms.max(restore.signed_ms);
+    }
+}
+
 /// The losses that the log has noted, and any that the root's holder has declared. An end that is left out is the last
 /// loss's.
 fn with_declared(
@@ -178,4 +188,21 @@ fn source_failure(path: &Path, error: LostSourceError) -> Failure {
 
 fn unreadable(path: &Path, why: impl std::fmt::Display) -> Failure {
     Failure::new("source", Party::Local, format!("{}: {why}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_restores_own_loss_is_stretched_and_only_to_the_roots_signature() {
+        let after = |signed_ms| {
+            let interval = |(since_ms, until_ms)| LostInterval { since_ms, until_ms, revocations: 0 };
+            let mut noted = [(10, 20), (30, 40), (50, 60)].map(interval);
+            let checkpoint = Default::default();
+            reach_signature(&mut noted, &Restore { checkpoint, copy: 0, copy_ends_ms: 35, signed_ms });
+            noted.map(|it| it.until_ms)
+        };
+        assert_eq!([38, 45].map(after), [[20, 40, 60], [20, 45, 60]]);
+    }
 }
