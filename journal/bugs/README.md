@@ -810,6 +810,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Three faults in the store's newest files](new-files-of-the-store-met-damage.md)
 - [A replica without its newest sealed file copied the whole log again](newest-sealed-file-cost-the-whole-log.md)
 - [A replica's start synced every file of the log](start-synced-every-file.md)
+- [A file that stopped a replica wasn't named](unreadable-file-went-unnamed.md)
 
 ## Elections, peers and slow disks
 
@@ -880,6 +881,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [One junk object made the archiver send its tail for ever](junk-made-the-archiver-resend.md)
 - [A recovery forgot the keys that were registered before the damage](recover-forgot-the-keys-before-the-damage.md)
 - [An archiver watched a log go on after every disk had gone back](archiver-let-a-rolled-back-log-go-on.md)
+- [An earlier declaration excused a rollback that undid a later one](declaration-excused-a-later-rollback.md)
+- [An archive lost its newest piece, and an audit took that for lag](newest-piece-vanished-unnoticed.md)
+- [One flipped bit still left nothing to restore of an archive that 0.6.0 wrote](flipped-bit-in-an-unsealed-archive.md)
+- [An audit's folder from 0.6.0 excused a lost history](old-audit-folder-excused-a-loss.md)
+- [After a restore on slow clocks, `log recover` called honest proofs forged](slow-clocks-cut-the-lost-interval-short.md)
 - [Release 0.6.0 restored a newer archive short, and didn't say so](last-release-restored-an-archive-short.md)
 
 ## Keys, revocations and dates

@@ -6,6 +6,6 @@
 
 **Cause.** Neither had a schedule.
 
-**Fix.** Both read every piece and a share of the segments every five minutes, by turns that cover all segments within a day. A store that hides its newest objects still shows only as the monitor's lag: an audit can't tell that from a backup that is due, as `known_issue_an_audit_takes_the_loss_of_an_archives_newest_piece_for_lag` shows.
+**Fix.** Both read every piece and a share of the segments every five minutes, by turns that cover all segments within a day. [The loss of the newest piece](newest-piece-vanished-unnoticed.md) was fixed later.
 
 **Test.** `a_reader_finds_later_damage_and_an_archiver_gives_old_segments_their_seals`, `every_segment_has_its_turn_within_a_day_while_the_log_grows`.

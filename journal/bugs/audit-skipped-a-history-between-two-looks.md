@@ -6,6 +6,6 @@
 
 **Cause.** To excuse losses from before the first look, they ignored every archived origin that they didn't know, unless it was the newest.
 
-**Fix.** An origin is excused only if it is shown to be older than all that the folder knows, or was in the archive in the folder's first run. The excused ones are written down. The folder of a 0.6.0 audit has no checkpoints, so its first run here counts as its first.
+**Fix.** An origin is excused only if it is shown to be older than all that the folder knows, or was in the archive in the folder's first run. The excused ones are written down. The folder of a 0.6.0 audit has no checkpoints, and needed [a fix of its own](old-audit-folder-excused-a-loss.md).
 
 **Test.** `an_audit_reports_once_a_history_that_was_lost_between_two_looks_with_replicas_or_without`.

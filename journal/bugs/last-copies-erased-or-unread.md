@@ -1,6 +1,6 @@
 # A last copy is erased or unread if its folder is unfinished or damaged
 
-**Open.** `crates/log/src/store/tests/last_copies.rs` stages three cases, and [a review](../reviews/what-the-log-deletes.md#the-last-cases-staged) lists the options that it rejected.
+**Since fixed,** as [the later entry](recovery-stopped-at-damage.md) tells of `log recover`. What follows is how it stood before. `crates/log/src/store/tests/last_copies.rs` stages three cases, and [a review](../reviews/what-the-log-deletes.md#the-last-cases-staged) lists the options that it rejected.
 Another model then read the code for fixes that only keep or read bytes. It ran out of time, so **none of the fixes below was built.**
 A third tested [whether refused commitments are recovered](#refused-commitments).
 
@@ -38,7 +38,7 @@ That is wrong for a sound ledger. `salvage::accepted` judges the batches before 
 `no_refused_commitment_is_kept_for_recovery` and `a_recovery_takes_no_commitment_that_its_batch_holds_and_the_log_refused` show both.
 
 **It is right if a read of the ledger fails while the replica copies its last batches.** `accepted` then keeps every entry from that batch on.
-In `known_issue_a_damaged_ledger_keeps_refused_commitments_for_recovery`, a session's commitment lies in a damaged segment, and `LostSource` gives its refused rival.
+In the test that has since become `a_damaged_ledger_keeps_no_refused_commitment_for_recovery`, a session's commitment lies in a damaged segment, and `LostSource` gives its refused rival.
 The test ends there. By the rules in `judge`, the log takes that rival only if it has lost the accepted commitment and hasn't recovered it yet. So name lenders' proofs before folders.
 
 | Option | Why not |

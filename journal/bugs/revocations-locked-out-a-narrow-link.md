@@ -14,6 +14,10 @@
 
 **Cost.** A process keeps the pages, which is about 15 MB for 90,000.
 
-**Still open.** A restore point has the whole list, so an archiver fetches it at each step. So does a status by a detour, and a running node gets all new revocations in one reply.
+**Second fix.** A restore point had the whole list, and every status up to 511 revocations, so an archiver fetched them at each step. A status now says how far its process has the list, and a restore point can come without it. A node whose poll takes too long asks for pages next, where it used to ask for the same long reply for ever. `revoke` skips the receipts of what a quorum of replicas lists, and looks up 256 names at once where it took 16.
 
-**Tests.** `a_long_list_of_revocations_is_fetched_once_for_all_replicas_and_questions`, `only_genuine_pages_that_are_new_put_a_deadline_off`, and for the rest `known_issue_each_step_of_an_archiver_fetches_every_revocation_again`.
+**Rejected.** A replica could answer a poll with one page at a time, which even 0.6.0 would read. But a node would then count as up to date while it lacked revocations.
+
+**Still open.** A status by a detour has the whole list. A node is without the log from its late poll until it has the pages. The second fix hasn't been timed on a narrow link.
+
+**Tests.** `a_long_list_of_revocations_is_fetched_once_for_all_replicas_and_questions`, `only_genuine_pages_that_are_new_put_a_deadline_off`, `an_archiver_fetches_no_revocation_twice_and_still_hears_of_new_ones`, `a_running_node_gets_more_new_revocations_than_one_reply_could_bring_in_time` and `revocations_are_agreed_on_only_by_a_quorum`.

@@ -306,11 +306,16 @@ async fn an_object_that_a_store_keeps_failing_to_give_is_damage_and_is_mended() 
     let first = back_up();
     stage.proved().await;
     let second = back_up();
-    *rotten.lock().unwrap() = objects.lock().unwrap().keys().last().unwrap().clone();
+    // The very last piece is empty.
+    *rotten.lock().unwrap() = objects.lock().unwrap().keys().nth_back(1).unwrap().clone();
     let copy = compare();
     assert_eq!([&copy["entries"], &copy["cut_short"]], [&first, &json!(true)]);
     assert_eq!(back_up(), second);
     let copy = compare();
     assert_eq!([&copy["entries"], &copy["cut_short"]], [&second, &json!(false)]);
-    assert_eq!(objects.lock().unwrap().len(), 2, "the label, and the piece that has replaced the others");
+    assert_eq!(
+        objects.lock().unwrap().len(),
+        3,
+        "the label, one piece in place of the others, and an empty one"
+    );
 }

@@ -199,7 +199,7 @@ mod tests {
         let after = |signed_ms| {
             let interval = |(since_ms, until_ms)| LostInterval { since_ms, until_ms, revocations: 0 };
             let mut noted = [(10, 20), (30, 40), (50, 60)].map(interval);
-            let checkpoint = Default::default();
+            let checkpoint = blindnotary_trust::Checkpoint { size: 0, root: [0; 32] };
             reach_signature(&mut noted, &Restore { checkpoint, copy: 0, copy_ends_ms: 35, signed_ms });
             noted.map(|it| it.until_ms)
         };
