@@ -886,6 +886,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [One flipped bit still left nothing to restore of an archive that 0.6.0 wrote](flipped-bit-in-an-unsealed-archive.md)
 - [An audit's folder from 0.6.0 excused a lost history](old-audit-folder-excused-a-loss.md)
 - [After a restore on slow clocks, `log recover` called honest proofs forged](slow-clocks-cut-the-lost-interval-short.md)
+- [`--compare` said that the last copy held no log](compare-overlooked-a-set-aside-log.md)
+- [An audit passed if it couldn't look for its findings](unsearchable-findings-passed-an-audit.md)
 - [Release 0.6.0 restored a newer archive short, and didn't say so](last-release-restored-an-archive-short.md)
 
 ## Keys, revocations and dates

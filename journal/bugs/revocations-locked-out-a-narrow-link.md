@@ -16,6 +16,8 @@
 
 **Second fix.** A restore point had the whole list, and every status up to 511 revocations, so an archiver fetched them at each step. A status now says how far its process has the list, and a restore point can come without it. A node whose poll takes too long asks for pages next, where it used to ask for the same long reply for ever. `revoke` skips the receipts of what a quorum of replicas lists, and looks up 256 names at once where it took 16.
 
+**Third fix.** A model that tested the operator's tools found that with 15,000 revocations a replica on 5 Mbit/s never rejoined. It asked its peers for whole statuses within 2 s, only to read their states. It now takes them without the pages. `log reset-time` gave its append a deadline that the pages had used up, and now gives it its own. `a_replica_rejoins_though_the_whole_list_could_not_reach_it_in_time` tests the first.
+
 **Rejected.** A replica could answer a poll with one page at a time, which even 0.6.0 would read. But a node would then count as up to date while it lacked revocations.
 
 **Still open.** A status by a detour has the whole list. A node is without the log from its late poll until it has the pages. The second fix hasn't been timed on a narrow link.

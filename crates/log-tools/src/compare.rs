@@ -4,6 +4,7 @@
 //! was rolled back has the highest term and the latest time as soon as a replica has run on it. So the trees are compared.
 
 use std::{
+    collections::VecDeque,
     io,
     path::{Path, PathBuf},
 };
@@ -83,16 +84,29 @@ async fn stand_in(path: &Path, own: &Certificate) -> io::Result<(Shadow, Beside)
 pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Comparison, ReplicaError> {
     let (credentials, _) = config.identify()?;
     let (mut whole, mut damaged) = (Vec::new(), Vec::new());
-    for path in copies {
+    let copies = Vec::from_iter(copies.iter().map(|path| (path, LostSource::layers(path))));
+    let mut due = VecDeque::from_iter(copies.iter().map(|(path, layers)| (*path, &layers[1..])));
+    while let Some((path, aside)) = due.pop_front() {
+        // A replica that has set its log aside may have had nobody to copy another from.
+        let mut turn_to_aside = || {
+            let is_new = |layer: &&PathBuf| copies.iter().all(|(named, _)| named != layer);
+            due.extend(
+                aside.iter().filter(|it| it.join(LABEL).exists()).filter(is_new).map(|it| (it, &[][..])),
+            );
+        };
         let (shadow, beside) = match stand_in(path, credentials.certificate()).await {
             Ok(found) => found,
             Err(error) => {
                 damaged.push((path.clone(), damage(&error).ok_or_else(|| folder::refusal(path, error))?));
+                turn_to_aside();
                 continue;
             }
         };
         match Checked::open(shadow.path(), config, credentials.certificate()).await {
-            Ok(checked) if !checked.has_voters() => damaged.push((path.clone(), NO_LOG.into())),
+            Ok(checked) if !checked.has_voters() => {
+                damaged.push((path.clone(), NO_LOG.into()));
+                turn_to_aside();
+            }
             Ok(checked) => {
                 let harm = shadow.harms.first().or(checked.bad_end.as_ref());
                 damaged.extend(harm.map(|why| (path.clone(), shadow.explain(why))));
@@ -101,6 +115,7 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
             Err(error) => {
                 let why = damage(&error).ok_or_else(|| folder::refusal(path, error))?;
                 damaged.push((path.clone(), shadow.explain(&why)));
+                turn_to_aside();
             }
         }
     }

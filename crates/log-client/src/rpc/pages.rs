@@ -95,7 +95,7 @@ fn has_short_names(list: &[Revocation]) -> bool {
 impl<P: Peering> Remote<P> {
     /// Like [`call`](Self::call), or [`probe`](Self::probe) if it `is_probe`. But a status may take longer than
     /// `patience`, for the pages of its revocations.
-    pub(crate) async fn call_paged(
+    pub async fn call_paged(
         &self,
         request: &Request<P>,
         patience: Duration,

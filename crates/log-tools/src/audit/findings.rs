@@ -60,14 +60,31 @@ impl Findings {
         Ok(())
     }
 
+    /// A file that can't be examined may be one.
     pub fn stands(&self, kind: Kind) -> bool {
-        self.path(kind).exists()
+        self.path(kind).try_exists().unwrap_or(true)
     }
 
     /// The file of the first finding that stands, and what it says.
     pub fn first(&self) -> Option<(PathBuf, String)> {
         let path = self.path(Kind::ALL.into_iter().find(|kind| self.stands(*kind))?);
-        let text = fs::read_to_string(&path).unwrap_or_default();
+        let text =
+            fs::read_to_string(&path).unwrap_or_else(|error| format!("a finding can't be read: {error}"));
         Some((path, text.lines().next().unwrap_or_default().into()))
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_cannot_be_searched_may_hold_a_finding_and_a_missing_one_holds_none() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = dir.path().join("findings");
+        let findings = Findings::new(folder.clone());
+        assert_eq!(findings.first(), None);
+        std::os::unix::fs::symlink(&folder, &folder).unwrap();
+        assert!(findings.first().unwrap().1.contains("can't be read"));
     }
 }

@@ -12,7 +12,8 @@ use blindnotary_log_client::{
     epochs::Greeting,
     protocol::{
         counters, level,
-        status::{Seat, State},
+        poll::Cursor,
+        status::{Seat, State, Status},
     },
     revoked::Shunned,
     rpc::{FAR_MS, Remote, unexpected},
@@ -102,6 +103,22 @@ impl Peer {
     /// Asks what any client could.
     pub async fn ask(&self, request: Request, patience: Duration) -> io::Result<Reply> {
         self.remote.call(&request, patience).await
+    }
+
+    /// Its status, which may lack revocations. A long list of those would take longer than `patience` on a narrow link.
+    pub async fn status(&self, patience: Duration) -> io::Result<Status> {
+        match self.ask(Request::paged_status(Cursor::default()), patience).await? {
+            Reply::Status(status) | Reply::Paged(status, ..) => Ok(status),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Its status with every revocation, whose pages may take longer than `patience`.
+    pub async fn whole_status(&self, patience: Duration) -> io::Result<Status> {
+        match self.remote.call_paged(&Request::Status, patience, false).await? {
+            Reply::Status(status) => Ok(status),
+            _ => Err(unexpected()),
+        }
     }
 
     pub async fn call(&self, request: PeerRequest, patience: Duration) -> io::Result<PeerReply> {

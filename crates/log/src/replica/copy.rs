@@ -15,10 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::core::Core;
 use crate::{
     consensus::peers::Peer,
-    protocol::{
-        Reply, Request,
-        peer::{PeerReply, PeerRequest},
-    },
+    protocol::peer::{PeerReply, PeerRequest},
     store::{leaves::Leaves, ledger::Ledger, segment::Segment},
 };
 
@@ -193,8 +190,8 @@ fn fetch(source: &Peer, range: Range<u64>, step: u64) -> impl Stream<Item = io::
 }
 
 async fn follower_size(peer: &Peer) -> io::Result<u64> {
-    match peer.ask(Request::Status, PATIENCE).await? {
-        Reply::Status(status) if status.state == State::Follower => Ok(status.size),
+    match peer.status(PATIENCE).await? {
+        status if status.state == State::Follower => Ok(status.size),
         _ => Err(io::Error::other("it is not a serving follower")),
     }
 }

@@ -74,7 +74,7 @@ async fn greet(core: &Core, peer: &Peer) -> Option<Hello> {
     };
     // A refusal is one replica's word. Only the root's signature ends this one.
     if error.downcast().ok() == Some(Refusal::Revoked)
-        && let Ok(Reply::Status(status)) = peer.ask(Request::Status, PATIENCE).await
+        && let Ok(status) = peer.whole_status(PATIENCE).await
     {
         let mut revoked = Revoked::new(core.credentials.root());
         revoked.learn(&status.revocations, status.size);

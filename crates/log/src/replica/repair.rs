@@ -21,7 +21,6 @@ use tokio::{
 use super::{copy, core::Core, leadership, scrub};
 use crate::{
     consensus::peers::Peer,
-    protocol::{Reply, Request},
     store::{
         archive::Stretch,
         files::{damage, damaged},
@@ -177,10 +176,8 @@ async fn take_turn(core: &Core) -> bool {
 /// What each other seat says now, if it answers.
 async fn states(core: &Core) -> BTreeMap<u8, State> {
     let ask = |peer: Arc<Peer>| async move {
-        match timeout(PATIENCE, peer.ask(Request::Status, PATIENCE)).await {
-            Ok(Ok(Reply::Status(status))) => Some((status.seat, status.state)),
-            _ => None,
-        }
+        let status = timeout(PATIENCE, peer.status(PATIENCE)).await.ok()?.ok()?;
+        Some((status.seat, status.state))
     };
     join_all(core.peers.others().into_iter().map(ask)).await.into_iter().flatten().collect()
 }

@@ -16,7 +16,6 @@ use super::{
 use crate::{
     consensus::starts::Starts,
     error::ReplicaError,
-    protocol::{Reply, Request},
     raft::types::{LogId, RaftId},
     store::starts,
 };
@@ -102,9 +101,7 @@ async fn is_second(core: &Core) -> Option<bool> {
 
 /// Whether `witness` hears a process that has caught up under this replica's id. `None` if it doesn't say.
 async fn is_served(core: &Core, witness: RaftId) -> Option<bool> {
-    let Ok(Reply::Status(status)) = core.peers.shared(witness).ask(Request::Status, PATIENCE).await else {
-        return None;
-    };
+    let status = core.peers.shared(witness).status(PATIENCE).await.ok()?;
     let state = status.members.get(usize::from(core.id.seat())).and_then(|seat| seat.state);
     let holds_seat =
         core.peers.members().voter_ids().any(|id| id == core.id || core.former_id.get() == Some(&id));

@@ -160,11 +160,16 @@ async fn revocations_are_agreed_on_only_by_a_quorum() {
     assert_eq!(log.agreed_revocations().await, []);
 }
 
-/// Carries a node's connection to the replica, but holds back for good a reply that is longer than two pages, with all that
+/// Carries a connection to the replica that has the key `own`, but holds back for good a reply that is longer than two pages, with all that
 /// follows it. So does a link on which that reply takes longer than a poll may.
-async fn carry_short_replies(socket: TcpStream, own: Credentials, address: String) -> Option<()> {
+async fn carry_short_replies(
+    socket: TcpStream,
+    own: Credentials,
+    caller: Credentials,
+    address: String,
+) -> Option<()> {
     let (near, _) = own.acceptor(Clients::Anyone).accept(socket).await.ok()?;
-    let (far, _) = own.connector(Role::Replica).connect(&address).await.ok()?;
+    let (far, _) = caller.connector(Role::Replica).connect(&address).await.ok()?;
     let ((mut near_in, mut near_out), (mut far_in, mut far_out)) = (split(near), split(far));
     let replies = async {
         while let Ok(Some(reply)) = read_frame(&mut far_in, 2 * PAGE * 110).await {
@@ -195,7 +200,7 @@ async fn a_running_node_gets_more_new_revocations_than_one_reply_could_bring_in_
             let (socket, _) = blindnotary_net::accept(&listener).await;
             let mut carried = carried.lock().await;
             if flag.load(SeqCst) {
-                carried.spawn(carry_short_replies(socket, own.clone(), address.clone()));
+                carried.spawn(carry_short_replies(socket, own.clone(), own.clone(), address.clone()));
             }
         }
     });
@@ -214,4 +219,28 @@ async fn a_running_node_gets_more_new_revocations_than_one_reply_could_bring_in_
         (node.is_revoked(last.certificate()) && node.is_reachable()).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_rejoins_though_the_whole_list_could_not_reach_it_in_time() {
+    let (mut cluster, _) = log_with_pages(3).await;
+    let far = cluster.seats().await[1];
+    cluster.crash(far);
+    for seat in (0..3).filter(|seat| *seat != far) {
+        // It would also try the address that clients dial.
+        cluster.cut(CLIENTS, seat);
+        let front = free_address();
+        cluster.nodes[far].config.replicas[seat] = front.to_string();
+        let [own, caller] = [seat, far].map(|seat| cluster.nodes[seat].credentials.clone());
+        let (listener, address) =
+            (blindnotary_net::listen(front).unwrap(), cluster.reader(seat).address().to_owned());
+        tokio::spawn(async move {
+            loop {
+                let (socket, _) = blindnotary_net::accept(&listener).await;
+                tokio::spawn(carry_short_replies(socket, own.clone(), caller.clone(), address.clone()));
+            }
+        });
+    }
+    cluster.boot(far);
+    cluster.await_leader().await;
 }

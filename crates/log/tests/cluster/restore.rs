@@ -371,7 +371,25 @@ async fn a_comparison_names_a_copy_whose_last_entries_lie_behind_damage_or_aside
     cluster.boot(0);
     until("it runs on an empty log", async || cluster.state(0).await).await;
     cluster.crash(0);
-    assert_eq!(named().await, copies[1..]);
+    let aside = config.data_dir.join("damaged");
+    assert_eq!(named().await, [copies[1].clone(), aside]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_comparison_chooses_the_log_that_the_last_replica_has_set_aside() {
+    let mut cluster = Cluster::start(3).await;
+    let issued = cluster.notary().await.issue(1).await;
+    cluster.verify(&issued).await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    let config = cluster.nodes[0].config.clone();
+    fs::write(config.data_dir.join("confirmed"), "damaged").unwrap();
+    cluster.boot(0);
+    until("it runs on an empty log", async || cluster.state(0).await).await;
+    cluster.crash(0);
+    let choice =
+        blindnotary_log_tools::compare(&config, std::slice::from_ref(&config.data_dir)).await.unwrap();
+    assert_eq!(choice.best, config.data_dir.join("damaged"));
+    assert!(choice.description.checkpoint.size > issued[0].receipt.index);
 }
 
 /// Seats 3 and 4 miss a restore, and only seat 3 returns. The `rebuilt` seats have no founder's id in the copy.

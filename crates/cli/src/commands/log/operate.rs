@@ -43,8 +43,9 @@ pub async fn safe_to_stop(log: &LogClient, seat: u8, output: &Output) -> Result<
 }
 
 pub async fn reset_time(log: &LogClient, output: &Output) -> Result<(), Failure> {
-    let deadline = Instant::now() + PATIENCE;
-    let status = log.status(deadline).await.map_err(Failure::log_unavailable)?;
+    // Each call has its own, since a long list of revocations puts off the first.
+    let deadline = || Instant::now() + PATIENCE;
+    let status = log.status(deadline()).await.map_err(Failure::log_unavailable)?;
     let own_ms = crate::now().as_millis() as u64;
     if status.clock_ms.abs_diff(own_ms) > CLOCK_TOLERANCE_MS {
         let [theirs, own] = [status.clock_ms, own_ms].map(utc::spell);
@@ -58,7 +59,7 @@ pub async fn reset_time(log: &LogClient, output: &Output) -> Result<(), Failure>
             .result(&json!({ "reset": false, "time": from }), format_args!("Log time is right: {from}"));
     }
     let reset = Entry::TimeReset { from_ms: status.time_ms, to_ms: status.clock_ms };
-    let receipt = log.append(&reset, deadline).await.map_err(log_failure)?;
+    let receipt = log.append(&reset, deadline()).await.map_err(log_failure)?;
     let index = receipt.index;
     let text = format!(
         "Log time went back from {from} to {to}, at entry {index}.\nProofs made while it was ahead keep their wrong dates."
