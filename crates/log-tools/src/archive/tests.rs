@@ -192,7 +192,8 @@ async fn a_store_can_change_no_entry_and_nothing_else_that_a_restored_log_believ
     let (key, path) = (root.key(), dir.path().join("archive"));
     let place = path.display().to_string();
     Archiver::new(&place, key).unwrap().step(&sources).await.unwrap();
-    let file = fs::read_dir(path.join("tails/founded")).unwrap().next().unwrap().unwrap().path();
+    let file =
+        path.join("tails/founded").join(&testbed::list_folder(&path.join("tails/founded")).unwrap()[0]);
     let honest = fs::read(&file).unwrap();
     let rewrite = |lie: &dyn Fn(&mut Piece)| {
         let mut piece = Piece::decode(&honest).unwrap();

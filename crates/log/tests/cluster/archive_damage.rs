@@ -85,7 +85,8 @@ impl Lost {
         let entries = read(&cluster.reader(0), size).await;
         cluster.wipe(0);
         let mut objects = files_under(&place);
-        objects.sort_by_key(|file| file.metadata().unwrap().modified().unwrap());
+        // Two may have one time, and their names are then in that order too.
+        objects.sort_by_key(|file| (file.metadata().unwrap().modified().unwrap(), file.clone()));
         let objects = objects.iter().map(|file| file.strip_prefix(&place).unwrap().to_owned()).collect();
         let indexes = entries.iter().map(Entry::to_leaf).zip(0..).collect();
         Self { cluster, entries, indexes, objects, tries: 0 }
