@@ -86,6 +86,8 @@ pub struct Traffic {
     pub lacks_log: bool,
     /// On a borrower's side, how many heartbeats have been read.
     pub heartbeats: u32,
+    /// Whether the borrower has [asked to stay](Frame::Stay), and has no answer yet.
+    pub awaits_stay: bool,
 }
 
 /// One end of a connection. Clones share it, and it closes when the last is dropped.
@@ -122,6 +124,9 @@ struct State<S> {
     gathered: Option<Duration>,
     /// Whether the peer has sent its padding.
     is_padded: bool,
+    /// Whether the borrower has ever asked to stay, and the notary's task that waits for that.
+    has_asked_to_stay: bool,
+    host: Waker,
 
     pump: Waker,
     outbox: Outbox,
@@ -281,6 +286,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
                 Err(FrameError::Malformed("more padding").into())
             }
             Frame::Padding => Ok(()),
+            Frame::Stay if self.side == Side::Borrower && mem::take(&mut self.traffic.awaits_stay) => Ok(()),
+            Frame::Stay if self.side == Side::Notary && !mem::replace(&mut self.has_asked_to_stay, true) => {
+                self.traffic.awaits_stay = true;
+                self.host.wake_by_ref();
+                Ok(())
+            }
+            Frame::Stay => Err(FrameError::Malformed("a request to stay out of turn").into()),
             Frame::Message(Message::Abort(abort)) => Err(Fault::Aborted(abort)),
             _ if self.inbox_bytes + cost > MAX_READ_AHEAD => {
                 Err(FrameError::Malformed("more than any session needs").into())
@@ -326,6 +338,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             unacknowledged: 0,
             gathered: None,
             is_padded: false,
+            has_asked_to_stay: false,
+            host: Waker::noop().clone(),
             pump: Waker::noop().clone(),
             outbox: Outbox::default(),
             unflushed: false,
@@ -349,6 +363,32 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Sends this end's [padding](Frame::Padding). Call it once at most.
     pub fn pad(&self) {
         lock(&self.state).push(Frame::Padding.encode());
+    }
+
+    /// For a borrower: [asks to stay](Frame::Stay), unless it has before.
+    pub fn ask_to_stay(&self) {
+        let mut state = lock(&self.state);
+        if !mem::replace(&mut state.has_asked_to_stay, true) {
+            state.traffic.awaits_stay = true;
+            state.push(Frame::Stay.encode());
+        }
+    }
+
+    /// For a notary: returns once another reader has found such a request, which is yet to be [granted](Self::grant_stay).
+    pub async fn wish_to_stay(&self) {
+        poll_fn(|cx| {
+            let mut state = lock(&self.state);
+            state.host.clone_from(cx.waker());
+            if state.traffic.awaits_stay { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// Answers that request.
+    pub fn grant_stay(&self) {
+        let mut state = lock(&self.state);
+        state.traffic.awaits_stay = false;
+        state.push(Frame::Stay.encode());
     }
 
     /// The next message. An abort from the peer is a fault, and so is a protocol frame.

@@ -19,6 +19,7 @@ const HEARTBEAT: u8 = 3;
 const ACK: u8 = 4;
 const NO_LOG: u8 = 5;
 const PADDING: u8 = 6;
+const STAY: u8 = 7;
 
 /// One unit of the stream.
 pub enum Frame {
@@ -35,6 +36,9 @@ pub enum Frame {
     /// Zeros, which a party may send once, in a round trip that is otherwise idle. TCP doubles a window only if it was
     /// used, so the bulk that follows leaves slow start a round trip sooner.
     Padding,
+    /// From a borrower, once at most: its prepared session is about to begin its key exchange. From the notary: the session
+    /// won't be evicted meanwhile.
+    Stay,
 }
 
 /// A header whose kind is known and whose length is within that kind's limits.
@@ -51,7 +55,7 @@ impl Header {
         let allowed = match kind {
             MESSAGE => 1..=MAX_MESSAGE,
             PROTOCOL => 1..=MAX_FRAME,
-            HEARTBEAT | ACK | NO_LOG => 0..=0,
+            HEARTBEAT | ACK | NO_LOG | STAY => 0..=0,
             PADDING => PADDING_LEN..=PADDING_LEN,
             _ => return Err(FrameError::Malformed("a frame of an unknown kind")),
         };
@@ -81,6 +85,7 @@ impl Frame {
             Self::Protocol(bytes) => (PROTOCOL, bytes),
             Self::Heartbeat => (HEARTBEAT, Vec::new()),
             Self::NoLog => (NO_LOG, Vec::new()),
+            Self::Stay => (STAY, Vec::new()),
             Self::Ack => (ACK, Vec::new()),
             Self::Padding => (PADDING, vec![0; PADDING_LEN]),
         };
@@ -101,6 +106,7 @@ impl Frame {
         match header.kind {
             MESSAGE => Message::decode(&payload).map(Self::Message),
             PROTOCOL => Ok(Self::Protocol(payload)),
+            STAY => Ok(Self::Stay),
             ACK => Ok(Self::Ack),
             NO_LOG => Ok(Self::NoLog),
             PADDING => Ok(Self::Padding),

@@ -237,6 +237,26 @@ async fn each_end_may_pad_once_and_no_reader_sees_that() {
 }
 
 #[tokio::test]
+async fn a_borrower_may_ask_to_stay_once_and_a_notary_may_grant_only_that() {
+    let (borrower, notary) = pair().await;
+    borrower.ask_to_stay();
+    borrower.ask_to_stay();
+    tokio::select! {
+        fault = notary.watch() => panic!("{fault}"),
+        () = notary.wish_to_stay() => assert!(borrower.traffic().awaits_stay),
+    }
+    notary.grant_stay();
+    notary.grant_stay();
+    assert!(borrower.watch().await.to_string().contains("out of turn"));
+    assert!(!borrower.traffic().awaits_stay);
+
+    let (borrower, notary) = pair().await;
+    borrower.grant_stay();
+    borrower.grant_stay();
+    assert!(notary.watch().await.to_string().contains("out of turn"));
+}
+
+#[tokio::test]
 async fn the_largest_message_of_each_kind_arrives() {
     use blindnotary_trust::{MAX_TICKET_LEN, Place, PlaceClaim, Role, SecretKey, testing::Fleet};
 

@@ -267,6 +267,23 @@ fn borrowers_who_wait_for_a_login_evict_none_of_each_other_and_give_way_to_an_ac
     }
 }
 
+#[test]
+fn a_session_that_keeps_its_seat_is_not_evicted_and_one_that_was_is_told() {
+    const AHEAD: Priority = Priority { is_low: true, ..USUAL };
+    let mut ledger = Admission::new(Capacity { threads: 8, sessions: 10, ..ROOMY });
+    let waiting = Vec::from_iter(std::iter::from_fn(|| ledger.admit(owner("a", 1), cost(2048), AHEAD).ok()));
+    for &slot in &waiting {
+        deliver(&mut ledger, slot);
+        ledger.rest(slot);
+        ledger.set_idle(slot, true);
+    }
+    assert!(ledger.keep_seat(waiting[0]));
+    ledger.advance(Duration::from_secs(1), Runnable::default());
+    ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap();
+    assert_eq!(ledger.take_orders(), [(waiting[1], Order::Evict)]);
+    assert!(!ledger.keep_seat(waiting[1]));
+}
+
 /// A notary with one thread that has all the work it may start, from the address 0.
 fn busy() -> Admission {
     let mut ledger = Admission::new(ROOMY);

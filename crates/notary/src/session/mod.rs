@@ -39,6 +39,9 @@ const LATE_APPEND: Duration = Duration::from_secs(9);
 /// which would cost the login a session if it crossed the abort.
 const NOTICE: Duration = Duration::from_secs(1);
 
+/// For how long a prepared session isn't evicted, once its borrower has asked for that. It may ask only once.
+const STAY: Duration = Duration::from_secs(10);
+
 /// Why a session gave no attestation.
 enum End {
     /// The notary ended it, and tells the borrower this.
@@ -261,6 +264,7 @@ impl Session {
         let mut work = pin!(work);
         let mut waited = self.phase != Phase::Response;
         let mut ending: Option<(Abort, Instant)> = None;
+        let mut stays_until = start;
         loop {
             tokio::select! {
                 biased;
@@ -272,8 +276,10 @@ impl Session {
                     self.wait += if waited { start.elapsed() } else { Duration::ZERO };
                     return Ok(done);
                 }
+                () = self.link.wish_to_stay() => {}
                 _ = self.ticks.tick() => {}
             }
+            let wishes_to_stay = self.link.traffic().awaits_stay;
             // Only the borrower knows whether its request can go to another notary, so the session goes on.
             let is_late = pace::limit(self.phase).is_none() && start.elapsed() >= LATE_APPEND;
             let has_log = self.services.log.is_reachable() && !self.dating.is_in_doubt();
@@ -285,6 +291,14 @@ impl Session {
             }
             if let Some((why, _)) = ending.filter(|(_, due)| Instant::now() >= *due) {
                 return Err(why);
+            }
+            // After the heartbeat, so that the borrower goes on only with the latest word on the log.
+            if wishes_to_stay {
+                if !self.services.room.lock().keep_seat(self.admitted.booking.slot) {
+                    return Err(Abort::Evicted);
+                }
+                stays_until = Instant::now() + STAY;
+                self.link.grant_stay();
             }
             let mut give_notice = |why| _ = ending.get_or_insert((why, Instant::now() + HEARTBEAT + NOTICE));
             let mut traffic = self.link.traffic();
@@ -316,6 +330,7 @@ impl Session {
                     give_notice(Abort::ShuttingDown)
                 }
                 phase @ Phase::Prepared if has_lapsed => give_notice(Abort::LogUnavailable(phase)),
+                Phase::Prepared if Instant::now() < stays_until => {}
                 Phase::Prepared => {
                     waited &= !behind;
                     let mut room = self.services.room.lock();

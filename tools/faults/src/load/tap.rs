@@ -151,7 +151,7 @@ impl Tap {
                     return Fate::Cut;
                 }
             }
-            Frame::Heartbeat | Frame::NoLog | Frame::Ack | Frame::Padding => {}
+            Frame::Heartbeat | Frame::NoLog | Frame::Ack | Frame::Padding | Frame::Stay => {}
         }
         Fate::Pass(frame)
     }
