@@ -28,7 +28,7 @@ use crate::{
     options::{Options, Proved},
     page,
     progress::Progress,
-    template::{self, Fleets, Login, Share, TemplateOptions},
+    template::{self, Deal, Fleets, Login, Share, TemplateOptions},
 };
 
 /// How long [`Client::prepare`] waits for room: long enough to ask twice. It can't tell when the login ends, and from then
@@ -335,23 +335,20 @@ impl<P: Platform> Client<P> {
                 "the template asks for {wanted} fleets, so give each one's --config"
             )));
         }
-        let sizes = (0..wanted).map(|index| self.addresses(index).map(<[_]>::len));
-        let fleet_of = template::fleet_of_each(template.fetches(), sizes.collect::<Result<_, _>>()?);
+        let lists = (0..wanted).map(|index| self.addresses(index).map(<[_]>::len));
+        let deal = Deal::new(template.fetches(), &lists.collect::<Result<Vec<_>, _>>()?);
         let attempt = self.attempt();
         let turns: Vec<_> = (0..wanted).map(|_| Turns::new(attempt)).collect();
-        let claims: Vec<_> = (0..wanted).map(|_| Claims::default()).collect();
-        let for_share = |Share { fetch, shunned, .. }: &Share| {
-            let index = fleet_of[*fetch];
-            let siblings = claims[index].of_set(*fetch, fleet_of.iter().filter(|&&it| it == index).count());
-            shunned.iter().for_each(|name| siblings.release(name));
-            let siblings = (template.fetches() > wanted).then_some(siblings);
+        let for_share = |deal: &Deal, share: &Share| {
+            let (index, siblings) = deal.seat(share);
             let (fleet, mut roster) =
                 self.fleet(index, siblings, turns[index].clone()).expect("each fleet lists a notary");
-            shunned.iter().for_each(|name| roster.chooser.mark_used(name));
+            share.shunned.iter().for_each(|name| roster.chooser.mark_used(name));
             (fleet, roster)
         };
         let trust = self.fleets[..wanted].iter().map(|access| access.trust.clone()).collect();
-        let proof = template::prove(&self.context, Fleets { for_share, trust }, template, login, options);
+        let proof =
+            template::prove(&self.context, Fleets { deal, for_share, trust }, template, login, options);
         self.ahead_of(attempt, Box::pin(proof)).await
     }
 

@@ -76,6 +76,13 @@ impl Claims {
         }
     }
 
+    /// Whether any set but the one with this index holds more than one notary.
+    pub fn has_another_set_several(&self, index: usize) -> bool {
+        let holds = self.holds.lock();
+        let others = || holds.iter().filter(|(_, set)| *set != Some(index));
+        others().any(|(name, set)| others().any(|other| other.1 == *set && other.0 != *name))
+    }
+
     fn is_free(&self, name: &str, holds: &Holds) -> bool {
         match (holds.iter().find(|(held, _)| held == name), self.set) {
             (Some((_, holder)), set) => set.is_some_and(|set| *holder == Some(set.index)),
@@ -112,18 +119,6 @@ impl Drop for Claim {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// A search comes back to a notary after its own has only been busy, too.
-    #[test]
-    #[should_panic(expected = "one set has two of the three notaries")]
-    fn known_issue_a_set_whose_notary_is_busy_takes_the_third() {
-        let claims = Claims::default();
-        let _first_pages =
-            [("a", 0), ("b", 1)].map(|(name, set)| claims.of_set(set, 2).claim(name, false).unwrap());
-        let mut busy = claims.of_set(0, 2);
-        assert!(busy.claim("c", false).is_none());
-        assert!(busy.claim("c", false).is_none(), "one set has two of the three notaries");
-    }
 
     #[test]
     fn a_set_leaves_the_third_notary_to_whichever_loses_its_own() {

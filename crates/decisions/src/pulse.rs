@@ -61,9 +61,10 @@ impl Pulse {
         self.seen.lacks_log
     }
 
-    /// Whether a session could still finish at this notary: it has shown life within a heartbeat, and has the log.
+    /// Whether a session could still finish at this notary: it has shown life within a heartbeat, has the log, and has
+    /// granted any request to stay.
     pub fn is_fit(&self) -> bool {
-        self.at - self.alive_at < DOUBT && !self.lacks_log()
+        self.at - self.alive_at < DOUBT && !self.lacks_log() && !self.seen.awaits_stay
     }
 
     /// Whether a notary whose dial took `dial_time` has been silent for so long that it counts as gone, even with no

@@ -72,6 +72,11 @@ impl Plan {
         Ok(Self { tower_rounds, ..plan })
     }
 
+    /// This plan with table S-boxes. Its set-up is longer, and less is left for while the server waits.
+    pub fn with_briefest_handshake(self) -> Self {
+        Self { tower_rounds: 0, ..self }
+    }
+
     /// This mode and capacity by other methods, if the mode has those.
     pub(crate) fn with_methods(self, tower_rounds: u8, is_chained: bool) -> Option<Self> {
         let can_chain = self.mode.suite.version() == Version::Tls13;

@@ -369,3 +369,21 @@ async fn the_time_that_a_login_took_is_no_part_of_a_pages_age() {
     let prepared_for = clock::now() - Duration::from_millis(proved.verified.session().time_ms());
     assert!(proved.verified.age_when_fetched().unwrap() + Duration::from_secs(10) < prepared_for);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_login_that_ends_as_its_prepared_session_is_evicted_is_not_spent() {
+    let stage = Stage::new(1, &["max_sessions=1"]);
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    let prepared = client.prepare(1024).await.unwrap();
+    puppet.change(|world| world.lines[0].held = true);
+    stage.proved().await;
+    let budget = Budget::default();
+    let (request, options) = (stage.request().budget(budget.clone()), balance());
+    let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));
+    show.until("the bank's answer", |world| world.answers > 0).await;
+    show.advance(100).await;
+    puppet.change(|world| world.lines[0].held = false);
+    show.until("its end", |world| world.lines[0].dropped).await;
+    drop(show);
+    assert_eq!(budget.spent(), 0, "the login was spent");
+}

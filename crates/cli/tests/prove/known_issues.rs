@@ -1,6 +1,6 @@
 //! Proofs that are known to be lost or late. Each test fails on its last line.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use blindnotary_client::Budget;
 use serde_json::json;
@@ -93,20 +93,6 @@ async fn known_issue_on_a_weak_link_pages_by_cursor_are_set_up_within_their_minu
     assert!(times[times.len() - 1] - times[0] < Duration::from_secs(60), "the pages missed their minute");
 }
 
-#[test]
-#[should_panic(expected = "too_few_notaries")]
-fn known_issue_a_further_set_of_pages_stays_with_a_fleet_that_has_lost_its_notary() {
-    let (mut first, second) = (Stage::new(2, &[]), Stage::new(2, &[]));
-    first.write_template(json!({ "fleets": 2, "notaries": 3 }));
-    let other = second.cluster.path("client.toml").display().to_string();
-    let token = first.token_flag();
-    let flags = ["--var", &token, "--config", "client.toml", "--config", &other];
-    first.prove_template(&flags).ok();
-    first.cluster.kill("notary-1").unwrap();
-    let ran = first.prove_template(&flags);
-    assert_eq!(ran.code, 0, "too_few_notaries: {}", ran.stdout);
-}
-
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the list names a notary that has stopped")]
 async fn known_issue_a_borrowers_list_names_a_notary_that_has_just_stopped() {
@@ -123,41 +109,4 @@ async fn known_issue_a_borrowers_list_names_a_notary_that_has_just_stopped() {
         stage.cluster.resume("notary-1").unwrap();
         assert_eq!(count, 1, "the list names a notary that has stopped");
     }
-}
-
-/// An eviction gives no notice, so its abort can cross the key exchange.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the login was spent")]
-async fn known_issue_a_login_that_ends_as_its_prepared_session_is_evicted_is_not_spent() {
-    let stage = Stage::new(1, &["max_sessions=1"]);
-    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
-    let prepared = client.prepare(1024).await.unwrap();
-    puppet.change(|world| world.lines[0].held = true);
-    stage.proved().await;
-    let (tell, exposed) = std::sync::mpsc::channel();
-    let budget = Budget::default().on_change(move |count| _ = tell.send(count));
-    let (request, options) = (stage.request().budget(budget.clone()), balance());
-    let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));
-    show.until("the key exchange", |_| exposed.try_iter().any(|count| count > 0)).await;
-    puppet.change(|world| world.lines[0].held = false);
-    show.until("its end", |world| world.lines[0].dropped).await;
-    assert_eq!(budget.spent(), 0, "the login was spent");
-}
-
-#[test]
-#[should_panic(expected = "its sessions shut each other out")]
-fn known_issue_a_template_of_several_sessions_fails_at_a_bank_that_allows_one_connection() {
-    let scene = Scene::new();
-    let once = |number| scene.request(&format!("/page/{number}"), json!({"repeatable": false}));
-    let mut requests = Vec::from_iter((0..4).map(once));
-    requests[1..].iter_mut().for_each(|request| request["json"]["name"] = "{value}".into());
-    scene.write(requests.into(), json!({}), json!({}));
-    scene.site.allows_one_connection.store(true, Relaxed);
-    scene.site.serve(|_| {
-        std::thread::sleep(Duration::from_secs(3));
-        Some((200, page().to_string()))
-    });
-    let allowed = Vec::from_iter((1..4).map(|number| format!("--allow=GET harbor.test/page/{number}")));
-    let ran = scene.prove("/page/0", &Vec::from_iter(allowed.iter().map(String::as_str)));
-    assert_eq!(ran.code, 0, "its sessions shut each other out: {}", ran.stdout);
 }

@@ -14,6 +14,7 @@ mod cheater;
 mod choice;
 mod command;
 mod consent;
+mod crowds;
 mod curl;
 mod ends;
 mod examples;
@@ -37,6 +38,7 @@ mod requests;
 #[path = "../rig/mod.rs"]
 mod rig;
 mod set_aside;
+mod sets;
 mod shapes;
 mod sharing;
 mod sick;

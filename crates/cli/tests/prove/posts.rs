@@ -104,6 +104,41 @@ fn proxy_without_half_close(stage: &Stage, cuts: impl Fn(&[u8]) -> bool + Clone 
     port
 }
 
+/// A proxy that writes `junk` where the bank closes, as a middlebox may. Returns its port.
+fn proxy_with_last_word(stage: &Stage, junk: &'static [u8]) -> u16 {
+    let (listener, bank) = (TcpListener::bind("127.0.0.1:0").unwrap(), stage.bank.addr());
+    let port = listener.local_addr().unwrap().port();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(bank).unwrap();
+            let [mut from, mut to] = [&near, &far].map(|end| end.try_clone().unwrap());
+            thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write)));
+            thread::spawn(move || {
+                _ = io::copy(&mut &far, &mut &near);
+                ((&near).write_all(junk), near.shutdown(Shutdown::Write))
+            });
+        }
+    });
+    port
+}
+
+#[test]
+fn a_posts_page_is_proved_though_stray_bytes_follow_it_unless_they_cut_it_short() {
+    let mut stage = Stage::simulated(1, &[]);
+    for (bank, end) in [("--key p256", "fin"), ("--key p256 --only tls13", "notify")] {
+        stage.change_bank(bank);
+        for junk in [&[21, 3, 3, 0, 2, 1, 0][..], b"HTTP/1.1 400 Bad Request\r\n\r\n"] {
+            let (host, port) = (stage.bank.host(), proxy_with_last_word(&stage, junk));
+            let prove = |query: &str| {
+                let url = format!("https://{host}:{port}/api/accounts?{query}");
+                stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "")
+            };
+            prove(&format!("end={end}")).ok();
+            assert_eq!(prove("end=fin&cut=10").failed(1, "server")["advice"], "check_outcome");
+        }
+    }
+}
+
 #[test]
 fn a_post_outlasts_a_pause_after_two_bytes_though_its_server_gives_up_at_a_half_close() {
     let mut stage = Stage::simulated(1, &[]);
@@ -291,28 +326,38 @@ fn pages_by_post_keep_their_minute_at_a_server_that_keeps_its_socket_after_close
 }
 
 #[test]
+fn the_only_post_among_several_pages_outlasts_a_pause_after_two_bytes() {
+    pause_after_two_bytes(1).ok();
+}
+
+#[test]
 #[should_panic(expected = "the pause passed for the end")]
 fn known_issue_a_post_among_several_pages_is_lost_if_it_pauses_after_two_bytes() {
+    let ran = pause_after_two_bytes(2);
+    assert!(!ran.stdout.contains("cut its response short"), "the pause passed for the end");
+}
+
+/// Proves a template whose first page pauses so, and of whose requests so many are `unrepeatable`.
+fn pause_after_two_bytes(unrepeatable: usize) -> crate::rig::Ran {
     let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
     let (bank, port) = (stage.bank.addr().port(), proxy_without_half_close(&stage, |_| false));
     let prove = |query: &str| {
         stage.write_changed_template(|template| {
-            for request in template["requests"].as_array_mut().unwrap() {
+            for (index, request) in template["requests"].as_array_mut().unwrap().iter_mut().enumerate() {
                 let url = request["url"].as_str().unwrap();
                 request["url"] = url.replace(&format!(":{bank}/"), &format!(":{port}/")).into();
+                request["repeatable"] = (index >= unrepeatable).into();
             }
             let first = &mut template["requests"][0];
             first["url"] = format!("{}?end=fin{query}", first["url"].as_str().unwrap()).into();
-            first["repeatable"] = false.into();
         });
         stage.prove_template(&["--var", &stage.token_flag(), "--resolve", &format!("*:{port}:127.0.0.1")])
     };
     prove("&pause_ms=12000").ok();
     let page = stage.bank.exchanges().remove(0);
     let record = page.response_len - page.body.len().div_ceil(2) - 2;
-    let ran = prove(&format!("&pause_ms=12000&record={record}"));
-    assert!(!ran.stdout.contains("cut its response short"), "the pause passed for the end");
+    prove(&format!("&pause_ms=12000&record={record}"))
 }
 
 /// A template's first request can't be repeated, and its page gives this `account` to the second.

@@ -12,7 +12,7 @@ use crate::tap::{Fate, tap};
 /// The least that a server is known to allow a handshake.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(10);
 /// The longest that a server is left waiting after a hello, to see whether it hangs up.
-const LONGEST_TRIAL: Duration = Duration::from_secs(20);
+const LONGEST_TRIAL: Duration = Duration::from_millis(16_500);
 /// The bytes of the set-up's steps, before whose end the client doesn't look at that connection.
 const STEPS: usize = 2_000_000;
 /// From then on it looks after each frame. This is room for two.
@@ -117,12 +117,13 @@ async fn a_server_that_has_been_seen_to_wait_is_dialled_sooner_and_gets_its_fini
 }
 
 /// Proves a long `request` of a login that has `lost` sessions, at a bank that allows 21 s. The link halves at the key exchange.
-async fn prove_on_a_halving_link(stage: &Stage, request: Request, lost: u32) {
+/// Returns how many sessions that took.
+async fn prove_on_a_halving_link(stage: &Stage, request: Request, lost: u32) -> u32 {
     let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", |world| world.lines[0].held = true);
     puppet.change(|world| world.notary_dials = Some(1));
     let (watcher, byte_time) = (puppet.clone(), Duration::from_nanos(4500));
     let budget = Budget::resume(lost).on_change(move |at_risk| {
-        if at_risk > lost {
+        if at_risk > lost && !watcher.world().has("retrying") {
             watcher.change(|world| world.byte_time = 2 * byte_time);
         }
     });
@@ -134,29 +135,58 @@ async fn prove_on_a_halving_link(stage: &Stage, request: Request, lost: u32) {
         (world.lines[0].held, world.byte_time) = (false, byte_time);
         world.servers_patience = Some(Duration::from_secs(21));
     });
-    tokio::select! {
-        proved = show.finish() => stage.assert_shows_balance(&proved.unwrap()),
-        () = until("the proof", async || budget.spent() > lost) => panic!("the login lost a session"),
-    }
+    let replacing = async {
+        until("a failure", async || puppet.world().has("retrying")).await;
+        puppet.change(|world| (world.notary_dials, world.byte_time) = (None, Duration::ZERO));
+        std::future::pending().await
+    };
+    let proved = tokio::select! {
+        proved = show.finish() => proved.unwrap(),
+        never = replacing => never,
+    };
+    stage.assert_shows_balance(&proved);
+    assert_eq!(budget.spent(), lost, "the login lost a session");
+    proved.stats.attempts
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_does_not_rely_on_the_patience_that_a_server_has_shown() {
     let stage = Stage::new(1, &[]);
-    prove_on_a_halving_link(&stage, stage.request().body("a=1"), 0).await;
+    assert_eq!(prove_on_a_halving_link(&stage, stage.request().body("a=1"), 0).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_logins_last_session_does_not_rely_on_the_patience_that_a_server_has_shown() {
     let stage = Stage::new(1, &[]);
-    prove_on_a_halving_link(&stage, stage.request(), Budget::LIMIT - 1).await;
+    assert_eq!(prove_on_a_halving_link(&stage, stage.request(), Budget::LIMIT - 1).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the login lost a session")]
-async fn known_issue_a_link_that_halves_costs_a_session_that_relied_on_the_servers_patience() {
+async fn a_link_that_halves_costs_the_login_nothing_though_its_session_relied_on_the_servers_patience() {
     let stage = Stage::new(1, &[]);
-    prove_on_a_halving_link(&stage, stage.request(), 0).await;
+    assert_eq!(prove_on_a_halving_link(&stage, stage.request(), 0).await, 2);
+}
+
+/// Table S-boxes, which have the briefest handshake, show in the larger download.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_handshake_that_was_too_slow_the_next_session_has_table_s_boxes() {
+    let stage = Stage::new(1, &[]);
+    let request = stage.request().header("X-Padding", "x".repeat(8000)).unwrap();
+    let usual = stage.prove_with(&stage.still_client(stage.only_notary()), request.clone()).await.unwrap();
+
+    let (client, puppet) = stage.puppet(stage.only_notary(), "retrying", |world| {
+        (world.notary_dials, world.byte_time) = (None, Duration::ZERO);
+    });
+    puppet.change(|world| world.notary_dials = Some(1));
+    let watcher = puppet.clone();
+    let budget = Budget::default().on_change(move |_| {
+        let byte_time = Duration::from_micros(if watcher.world().has("retrying") { 0 } else { 20 });
+        watcher.change(|world| world.byte_time = byte_time);
+    });
+    let proved = puppet.show(stage.prove_with(&client, request.budget(budget))).finish().await.unwrap();
+    assert_eq!(Vec::from_iter(proved.stats.setbacks.iter().map(|it| it.kind())), ["timeout"]);
+    let second = puppet.world().lines.last().unwrap().bytes_read as u64;
+    assert!(second > usual.stats.bytes_down * 11 / 10, "{second} against {}", usual.stats.bytes_down);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -29,11 +29,16 @@ fn outlast_rehearsals(stalls: bool) -> impl Fn(&mut World) {
     move |world| world.now += Duration::from_millis(if stalls { 40 } else { 0 })
 }
 
-/// The budget, and whether a session has begun its key exchange under it.
-fn watch(budget: Budget) -> (Budget, Arc<AtomicBool>) {
+/// The budget, and whether a session has begun its key exchange under it. From that moment its notary isn't heard.
+fn hold_at_key_exchange(puppet: &Puppet, budget: Budget) -> (Budget, Arc<AtomicBool>) {
     let is_exposed = Arc::new(AtomicBool::new(false));
-    let flag = is_exposed.clone();
-    (budget.on_change(move |_| flag.store(true, Relaxed)), is_exposed)
+    let (flag, puppet) = (is_exposed.clone(), puppet.clone());
+    let hold = move |_| {
+        if !flag.swap(true, Relaxed) {
+            puppet.change(hold_notary);
+        }
+    };
+    (budget.on_change(hold), is_exposed)
 }
 
 fn hold_notary(world: &mut World) {
@@ -75,9 +80,9 @@ impl Stage {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_notary_that_stalls_the_handshake_is_left_before_the_banks_thirty_seconds() {
     let stage = Stage::new(1, &[]);
-    let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", hold_notary);
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     let prepared = client.prepare(1024).await.unwrap();
-    let (budget, is_exposed) = watch(Budget::default());
+    let (budget, is_exposed) = hold_at_key_exchange(&puppet, Budget::default());
     let request = stage.request().budget(budget);
     let options = balance();
     let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));
@@ -445,10 +450,10 @@ async fn an_expired_template_gets_no_lookup_from_a_borrower_whose_date_is_behind
 
 /// Proves a POST whose first relay freezes during the key exchange, and checks that it isn't sent into that one.
 async fn post_past_a_frozen_relay(stage: &Stage, body: &str, budget: Budget) -> Proved {
-    let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", hold_notary);
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     puppet.change(|world| world.relay_messages = Some(1));
     let prepared = client.prepare(1024).await.unwrap();
-    let (budget, is_exposed) = watch(budget);
+    let (budget, is_exposed) = hold_at_key_exchange(&puppet, budget);
     let (request, mut options) = (stage.request().body(body).budget(budget), balance());
     options.disclosure.reveal_request_body = !body.starts_with("pin");
     let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));

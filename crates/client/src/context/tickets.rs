@@ -42,7 +42,7 @@ impl<P: Platform> Context<P> {
         }
         let terms = self.surveys.for_mode(target, mode);
         let time_ms = self.platform.wall_clock().as_millis() as u64;
-        let direct = target.shake_hands(&*self.platform, terms, time_ms).await.ok()?.ok()?;
+        let direct = target.shake_hands(&*self.platform, &self.surveys, terms, time_ms).await.ok()?.ok()?;
         let heard = direct.take_leave(|collector| lengths.set(collector.ticket_lengths())).await.ok()?;
         // A connection that broke or fell silent doesn't show that the server has no tickets.
         if !heard.records().is_empty() {

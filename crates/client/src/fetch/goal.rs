@@ -1,6 +1,10 @@
 //! What the machine's task is about, in the terms that its driver needs: the server, the request and the login.
 
-use std::{future::pending, time::Duration};
+use std::{
+    future::pending,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use blindnotary_decisions::{
     Error,
@@ -42,6 +46,8 @@ pub enum Goal<'a> {
         order: &'a Order<'a>,
         /// Where a session asks for an attestation that is late.
         lookups: mpsc::UnboundedSender<Wanted>,
+        /// Whether a session's handshake has run out of time.
+        was_late: AtomicBool,
     },
 }
 
@@ -75,7 +81,10 @@ impl<'a> Goal<'a> {
             return Ok(if expected.repeatable { plan } else { plan.holding_back() });
         }
         let habits = context.known_habits(self.target(context));
-        self.order().plan(terms.mode, habits.is_none_or(|habits| habits.marker_answer().is_some()))
+        let plan =
+            self.order().plan(terms.mode, habits.is_none_or(|habits| habits.marker_answer().is_some()))?;
+        let was_late = matches!(self, Self::Fetch { was_late, .. } if was_late.load(Relaxed));
+        Ok(if was_late { plan.with_briefest_handshake() } else { plan })
     }
 
     /// The `survey`'s terms. A fetch doesn't wait for it to confirm likely ones, since its own hello will.

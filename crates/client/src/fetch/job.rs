@@ -90,7 +90,8 @@ impl<'a, P: Platform> Job<'a, P> {
                 Event::Tick
             }
             Self::DialEarly(early) => {
-                early.offer(&*context.platform, goal.target(context)).await;
+                let target = goal.target(context);
+                early.offer(&*context.platform, target, &context.surveys.crowd(target)).await;
                 Event::Tick
             }
             Self::Confirm(guess, surveyed) => {

@@ -127,7 +127,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
     pub async fn run(&mut self, order: &Order<'_>) -> Result<Served, Error> {
         self.machine.fetch(self.context.platform.now(), order.demand(self.context.retry_for));
         let (lookups, wanted) = mpsc::unbounded();
-        let goal = Goal::Fetch { order, lookups };
+        let goal = Goal::Fetch { order, lookups, was_late: false.into() };
         let hastening =
             stream::iter(order.minute.map(|(minute, _)| minute.hastening(self.context))).flatten();
         let hastening = hastening.map(|()| Done::Event(Event::Hasten));

@@ -1,9 +1,12 @@
 //! Doing the [`Work`] that the machine asks of an admitted session.
 
-use std::{future::pending, sync::Arc};
+use std::{
+    future::pending,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use blindnotary_decisions::{
-    Error,
+    Error, Party,
     login::budget::{Permit, Stage},
     machine::{Health, Stakes, Work},
 };
@@ -66,7 +69,11 @@ impl<'a, P: Platform> Held<'a, P> {
         let next = match work {
             Work::Hold { is_replaceable } => {
                 match slot.as_mut().expect(IS_LIVE) {
-                    Start::Ready(ready) => race(admitted.notary.lost(), ready.lapses(is_replaceable)).await,
+                    Start::Ready(ready) => {
+                        let crowd = context.surveys.crowd(goal.target(context));
+                        race(admitted.notary.lost(), race(ready.lapses(is_replaceable), crowd.is_blocked()))
+                            .await
+                    }
                     _ => admitted.notary.lost().await,
                 }
                 None
@@ -140,7 +147,9 @@ impl<'a, P: Platform> Held<'a, P> {
         permit: Permit,
         Stakes { expectation, is_last, may_be_excused }: Stakes,
     ) -> Result<Outcome, Error> {
-        let Goal::Fetch { order, lookups } = goal else { unreachable!("only a fetch runs a session") };
+        let Goal::Fetch { order, lookups, was_late } = goal else {
+            unreachable!("only a fetch runs a session")
+        };
         let Self { admitted, relay, .. } = self;
         let session = Session {
             context,
@@ -167,6 +176,9 @@ impl<'a, P: Platform> Held<'a, P> {
             pending().await
         };
         // Boxed, or every future around this one would be as large, and be copied across the stack.
-        race(on_heap(|| session.run(start, permit)), misfit).await
+        let outcome = race(on_heap(|| session.run(start, permit)), misfit).await;
+        let is_late = |it: &Error| it.party() == Party::Notary && matches!(it.kind(), "deadline" | "timeout");
+        was_late.fetch_or(stage.get() == Stage::Exposed && outcome.as_ref().is_err_and(is_late), Relaxed);
+        outcome
     }
 }

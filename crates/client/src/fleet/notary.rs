@@ -69,6 +69,8 @@ impl Phase {
     pub const ADMISSION: Self = Self { is_admitted: false, ..Self::new("admission", 10) };
     pub const SETUP: Self = Self { has_bulk: true, ..Self::new("the set-up", 300) };
     pub const HANDSHAKE: Self = Self { has_bulk: true, ..Self::new("the handshake", 35) };
+    /// The dial may wait for relays, or for the client's other connections to end.
+    pub const DIAL: Self = Self::new("the handshake", 120);
     pub const RESPONSE: Self = Self::new("the wait for the page", 600);
     pub const BEFORE_KEYS: Self = Self { without_log: NO_LOG, ..Self::HANDSHAKE };
     pub const COMMITMENT: Self = Self { without_log: NO_LOG, ..Self::new("the commitment", 20) };

@@ -40,8 +40,9 @@ impl<P: Platform> Session<'_, P> {
         response.due = self.context.responses_due.filter(|_| !self.order.repeatable);
         self.order.shared_silence.as_deref().inspect(|shared| shared.began());
         let grew = |bytes| self.context.report(Progress::Receiving { bytes });
-        // A guess at close_notify is worth its risk only where waiting would cost other pages their minute.
-        let has_company = self.order.template.is_some_and(|it| it.all_requests().count() * it.fetches() > 1);
+        // A guess at close_notify is worth its risk only where several such waits would add up to the proof's minute.
+        let has_company =
+            self.order.template.is_some_and(|it| it.all_requests().filter(|it| !it.repeatable()).count() > 1);
         let lingers = async { has_company && self.context.lingers(self.order.target(self.context)).await };
         let reading = response.read_asking(expectation, grew, lingers, self.context.stopping.is_wanted());
         let end = self.admitted.notary.beside(Phase::RESPONSE, reading).await;

@@ -7,7 +7,11 @@ use std::{
 };
 
 use blindnotary_decisions::Error;
-use blindnotary_transport::{Platform, server::Target};
+use blindnotary_transport::{
+    Platform,
+    platform::within,
+    server::{Dialled, Target, crowd::Crowd},
+};
 use futures::lock::Mutex;
 
 /// How long it waits for a session. The server's patience runs meanwhile.
@@ -15,7 +19,7 @@ const KEPT: Duration = Duration::from_secs(1);
 
 /// A connection on which nothing has been sent, or why there is none. It is for the first dial that asks.
 pub struct Early<P: Platform> {
-    dialled: Mutex<Option<Result<P::Stream, Error>>>,
+    dialled: Mutex<Option<Result<Dialled<P>, Error>>>,
     /// Whether that dial has come. It may come before the offer, on a busy device.
     is_taken: AtomicBool,
 }
@@ -28,19 +32,19 @@ impl<P: Platform> Default for Early<P> {
 
 impl<P: Platform> Early<P> {
     /// Dials, and hangs up unless a session soon takes the connection.
-    pub async fn offer(&self, platform: &P, target: Target<'_>) {
+    pub async fn offer(&self, platform: &P, target: Target<'_>, crowd: &Crowd) {
         let mut slot = self.dialled.lock().await;
         if self.is_taken.load(Relaxed) {
             return;
         }
-        *slot = Some(Box::pin(target.connect(platform)).await);
+        *slot = Some(Box::pin(target.connect(platform, crowd.enter(platform).await.0)).await);
         drop(slot);
-        platform.sleep(KEPT).await;
+        within(platform, KEPT, crowd.is_blocked()).await;
         self.take().await;
     }
 
     /// The outcome of a dial that is under way, or has just ended.
-    pub async fn take(&self) -> Option<Result<P::Stream, Error>> {
+    pub async fn take(&self) -> Option<Result<Dialled<P>, Error>> {
         self.is_taken.store(true, Relaxed);
         self.dialled.lock().await.take()
     }
@@ -68,9 +72,9 @@ mod tests {
             hello: Default::default(),
         };
         for is_late in [true, false] {
-            let early = Early::<Tokio>::default();
+            let (early, crowd) = (Early::<Tokio>::default(), Crowd::default());
             assert!(!is_late || early.take().await.is_none());
-            let (_, taken) = futures::join!(early.offer(&platform, target), early.take());
+            let (_, taken) = futures::join!(early.offer(&platform, target, &crowd), early.take());
             assert_eq!(taken.is_some(), !is_late);
             assert!(early.take().now_or_never().unwrap().is_none());
         }

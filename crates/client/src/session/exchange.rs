@@ -29,8 +29,9 @@ pub enum Ending {
     Sound(End),
     /// The server seemed to fail before any of it came.
     Unanswered(Error),
-    /// The relay failed. The page may have come whole, and its framing will tell, as after any close.
-    RelayFailed(Error),
+    /// The relay failed, or the stream stalled or went on with bytes that are no record. The page may have come whole
+    /// before that, and its framing will tell, as after any close.
+    Broken(Error),
 }
 
 impl Ending {
@@ -38,13 +39,18 @@ impl Ending {
         if let Self::Sound(end) = *self { end } else { End::Closed }
     }
 
-    /// Puts a page that was cut short down to the relay, if that failed.
+    /// Puts a page that was cut short down to whatever broke its stream.
     pub fn blame(self, error: Error) -> Error {
         match self {
-            Self::RelayFailed(failure) if error.cause() == Kind::Truncated => failure,
+            Self::Broken(failure) if error.cause() == Kind::Truncated => failure,
             _ => error,
         }
     }
+}
+
+/// Whether the records that came before this failure of the response's stream could be proved.
+fn leaves_sound_records(error: &Error) -> bool {
+    matches!(error.party(), Party::Relay | Party::Server) && error.kind() != "too_large"
 }
 
 /// A failure that leaves no page to prove.
@@ -81,7 +87,7 @@ impl<'a, P: Platform> Session<'a, P> {
             Err(error) if error.cause() == Kind::RelayLost && self.may_repeat() => {
                 return Err(Breakdown { error, heard: Some(response.collector.into()) });
             }
-            Err(error) if error.party() == Party::Relay && has_begun => Ending::RelayFailed(error),
+            Err(error) if has_begun && leaves_sound_records(&error) => Ending::Broken(error),
             Err(error) => return Err(Breakdown { error, heard: None }),
         };
         Ok((response, ending))
@@ -91,12 +97,14 @@ impl<'a, P: Platform> Session<'a, P> {
     pub(super) async fn abandon(
         &self,
         Breakdown { error, heard }: Breakdown,
-        (sent, has_waited): (borrower::Sent, bool),
+        (sent, has_waited, waits_long): (borrower::Sent, bool, bool),
         request: (&Sending<'_>, &SentRecords),
         exposure: Exposure,
     ) -> Error {
         let Some(heard) = heard else { return error };
-        if error.party() == Party::Server {
+        // Such a server has had nothing under the session's keys, and the long wait was this client's own choice.
+        let was_overtaxed = waits_long && error.cause() == Kind::HungUp && self.may_be_excused;
+        if error.party() == Party::Server && !was_overtaxed {
             let (binding, ending) = ((self.order.binding)(), Ending::Unanswered(error.clone()));
             // Whatever the server has said, it answers no request.
             let released = on_heap(|| self.release(sent, &heard, &binding, (&ending, has_waited))).await;
@@ -137,7 +145,7 @@ impl<'a, P: Platform> Session<'a, P> {
         Ok(released)
     }
 
-    /// For a session whose relay was lost, or whose time ran out. Either may hide a failed guess, so the session costs the login
+    /// For a session whose relay was lost, or whose caller's or server's time ran out. Each may hide a failed guess, so the session costs the login
     /// nothing only if the release shows that the server got an honest request, and that nobody changed its records.
     async fn excuse(
         &self,

@@ -7,6 +7,7 @@
 //! | It requires that | Before the key exchange | Before the request |
 //! |---|---|---|
 //! | The notary and the relay have shown life within a heartbeat, and the notary has the log | Yes | Yes |
+//! | The notary has promised not to evict a prepared session | Yes | |
 //! | The caller isn't stopping, and has time left | Yes | Yes |
 //! | The proof has lost no page, and its minute isn't over | Yes | Yes |
 //! | The proof's other sessions will fit its minute | Yes | |

@@ -8,7 +8,7 @@ use blindnotary_tls as tls;
 use blindnotary_transport::{
     Platform,
     platform::on_heap,
-    server::{ClientHello, direct::refuses_terms},
+    server::{ClientHello, crowd::Place, direct::refuses_terms},
 };
 use futures::future::OptionFuture;
 
@@ -18,9 +18,6 @@ use super::{
     set_up::{Answered, Dialling, Sequel},
 };
 use crate::{fleet::notary::Phase, progress::Progress};
-
-/// A dial that takes longer than this to fail has timed out, and wasn't turned away.
-const DROPPED_WITHIN: Duration = Duration::from_secs(5);
 
 impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Dials the server and checks its hello, beside whatever is left of the set-up. There is no result if
@@ -44,9 +41,16 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         let terms = context.surveys.for_mode(target, mode);
         let point = dialling.notary_point().clone();
         let (sequel, prepared) = match dialling {
-            Dialling::AfterSetUp(prepared) => (Sequel::Dial, *prepared),
+            Dialling::AfterSetUp(mut prepared) => {
+                // It may be idle, and an eviction that crossed its key exchange would cost the login a session. The answer
+                // comes while the server is dialled.
+                if prepared.bulk_left() == 0 {
+                    admitted.notary.link.ask_to_stay();
+                }
+                (Sequel::Dial, *prepared)
+            }
             Dialling::BesideSetUp(begun) => {
-                let greeting = self.dial(&point, terms, is_ahead);
+                let greeting = on_heap(|| self.dial(&point, terms, is_ahead));
                 admitted.beside_set_up(context, *begun, greeting, self.tries_patience).await?
             }
         };
@@ -54,7 +58,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         let mut said = match sequel {
             Sequel::Greeted(said) => *said,
             Sequel::Dial | Sequel::DialPatient => {
-                admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, terms, is_ahead)).await?
+                admitted.notary.beside(Phase::DIAL, on_heap(|| self.dial(&point, terms, is_ahead))).await?
             }
         };
         if said.is_ok() {
@@ -62,13 +66,16 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         } else if said.as_ref().is_err_and(refuses_terms) {
             let found = admitted
                 .notary
-                .beside(Phase::HANDSHAKE, context.surveys.after_refusal(platform, target, terms))
+                .beside(Phase::DIAL, context.surveys.after_refusal(platform, target, terms))
                 .await?;
             if found.mode != mode {
                 return Ok(None);
             }
             if found != terms {
-                said = admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, found, is_ahead)).await?;
+                said = admitted
+                    .notary
+                    .beside(Phase::DIAL, on_heap(|| self.dial(&point, found, is_ahead)))
+                    .await?;
             }
         }
         let (server, greeting, client) = said?;
@@ -76,53 +83,47 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         Ok(Some(Greeted { server, prepared, client, greeting, waits_long }))
     }
 
-    /// Greets the server. One that drops the connection may be counting the client's others, so it is dialled again alone.
+    /// Greets the server, on as many connections as that takes. Each has a random and a key share of its own.
     async fn dial(
         &self,
         point: &NotaryPoint,
         terms: tls::Terms,
         is_ahead: bool,
     ) -> Result<Answered<'a, P>, Error> {
-        let platform = &*self.context.platform;
-        let began = platform.now();
-        match on_heap(|| self.dial_once(point, terms, is_ahead)).await {
-            Err(error) if error.party() == Party::Server && platform.now() < began + DROPPED_WITHIN => {}
-            Ok(Err(tls::Error::Refused(_, None) | tls::Error::Closed)) => {}
-            said => return said,
+        let (platform, crowd) = (&*self.context.platform, self.context.surveys.crowd(self.target));
+        let (mut place, mut tries) = crowd.enter(platform).await;
+        loop {
+            let mut outcome = on_heap(|| self.dial_once(point, terms, place)).await;
+            if let Some(next) = tries.after(&mut outcome).await {
+                place = next;
+                continue;
+            }
+            let wait = outcome.as_ref().err().and_then(|error| self.wait_for_relays(error));
+            let Some(wait) = wait.filter(|_| !is_ahead) else { return outcome };
+            platform.sleep(wait).await;
+            (place, tries) = crowd.enter(platform).await;
         }
-        self.context
-            .surveys
-            .alone(platform, self.target, on_heap(|| self.dial_once(point, terms, is_ahead)))
-            .await
     }
 
-    /// Greets the server on a new connection, with a random and a key share that no other connection has.
     async fn dial_once(
         &self,
         point: &NotaryPoint,
         terms: tls::Terms,
-        is_ahead: bool,
+        place: Place,
     ) -> Result<Answered<'a, P>, Error> {
-        let platform = &*self.context.platform;
+        let (platform, client) = (&*self.context.platform, point.client_values());
         // The certificate is judged at the notary's time, as the lender will judge it.
         let time_ms = self.admitted.id.time_ms();
-        loop {
-            let client = point.client_values();
-            let hello =
-                ClientHello { terms, random: client.random(), share: client.point().clone(), time_ms };
-            let greeting = async {
-                let stream = match OptionFuture::from(self.early.map(Early::take)).await.flatten() {
-                    Some(dialled) => dialled,
-                    None => self.target.connect(platform).await,
-                };
-                self.target.greet(platform, stream?, hello).await
-            };
-            let wait = match greeting.await {
-                Ok(said) => return Ok(said.map(|(server, greeting)| (server, greeting, client))),
-                Err(error) => self.wait_for_relays(&error).filter(|_| !is_ahead).ok_or(error)?,
-            };
-            platform.sleep(wait).await;
-        }
+        let hello = ClientHello { terms, random: client.random(), share: client.point().clone(), time_ms };
+        let dialled = match OptionFuture::from(self.early.map(Early::take)).await.flatten() {
+            Some(dialled) => {
+                drop(place);
+                dialled
+            }
+            None => self.target.connect(platform, place).await,
+        };
+        let said = self.target.greet(platform, dialled?, hello).await?;
+        Ok(said.map(|(server, greeting)| (server, greeting, client)))
     }
 
     /// How soon to ask again, if `error` says that no relay is up. They are worth waiting for only after a request that

@@ -57,7 +57,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let _awaited = self.order.set_cookies.as_deref().map(|it| it.watch(self.admitted.id, permit.view()));
 
         // Derive the keys with the notary. From here on, any way out but `exposure.clear` counts against the login.
-        let Some(Opening { mut keyed, sealer, sending, mut exposure }) =
+        let Some(Opening { mut keyed, sealer, sending, mut exposure, waits_long }) =
             on_heap(|| self.shake_hands(start, permit)).await?
         else {
             return Ok(Outcome::OtherMode);
@@ -73,7 +73,7 @@ impl<'a, P: Platform> Session<'a, P> {
             Ok(exchanged) => exchanged,
             Err(breakdown) => {
                 return Err(on_heap(|| {
-                    self.abandon(breakdown, (sent, has_waited), (&sending, &records), exposure)
+                    self.abandon(breakdown, (sent, has_waited, waits_long), (&sending, &records), exposure)
                 })
                 .await);
             }

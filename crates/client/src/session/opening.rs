@@ -11,9 +11,10 @@ use blindnotary_session::{Extent, Plan};
 use blindnotary_tls::request::{cut_in_head, room_for};
 use blindnotary_transport::{
     Platform,
-    platform::{on_heap, within},
+    platform::{on_heap, race, within},
     server::{Server, habits::Habits},
 };
+use futures::FutureExt;
 
 use super::{
     Handshake, Sending, Session, Start,
@@ -34,6 +35,8 @@ pub struct Opening<'a, P: Platform> {
     pub sealer: Sealer,
     pub sending: Sending<'a>,
     pub exposure: Exposure,
+    /// Whether it relies on the [patience](super::patience) that its server has shown.
+    pub waits_long: bool,
 }
 
 impl<'a, P: Platform> Session<'a, P> {
@@ -64,7 +67,7 @@ impl<'a, P: Platform> Session<'a, P> {
             }
             let exposure = self.expose(ready.server(), permit).await?;
             let (keyed, sealer) = ready.resume();
-            return Ok(Some(Opening { keyed, sealer, sending, exposure }));
+            return Ok(Some(Opening { keyed, sealer, sending, exposure, waits_long: false }));
         }
         let handshake = Handshake {
             context,
@@ -82,9 +85,10 @@ impl<'a, P: Platform> Session<'a, P> {
         let handshake = Handshake { extent: sending.extent, ..handshake };
         let (exposure, connected) =
             (self.expose(&mut greeted.server, permit).await?, greeted.server.connected);
+        let waits_long = greeted.waits_long;
         let keys = on_heap(|| handshake.derive_keys(greeted, &exposure));
         let (keyed, checking) = admitted.notary.while_server_waits(connected, keys).await?;
-        Ok(Some(Opening { keyed, sealer: Sealer::Unchecked(checking), sending, exposure }))
+        Ok(Some(Opening { keyed, sealer: Sealer::Unchecked(checking), sending, exposure, waits_long }))
     }
 
     /// Greets the server, and does so anew if the [gate](super::gate) then holds the session for long.
@@ -94,7 +98,8 @@ impl<'a, P: Platform> Session<'a, P> {
         mut start: Start<'a, P>,
     ) -> Result<Option<(Greeted<'a, P>, Sending<'a>)>, Error> {
         let (platform, plan) = (&*self.context.platform, start.plan());
-        let mut waits_long = false;
+        let crowd = self.context.surveys.crowd(handshake.target);
+        let (mut waits_long, mut chosen) = (false, None);
         loop {
             let Some(mut greeted) = on_heap(|| handshake.greet_server(start, false)).await? else {
                 return Ok(None);
@@ -105,10 +110,27 @@ impl<'a, P: Platform> Session<'a, P> {
                 start = Start::Prepared(on_heap(|| self.await_set_ups(greeted.prepared)).await?.into());
                 continue;
             }
-            let began = platform.now();
-            self.await_habits().await?;
-            if platform.now() - began <= LONG_HOLD {
-                let sending = self.admitted.notary.showing_life(self.choose(plan)).await?;
+            let choice = async {
+                if chosen.is_some() {
+                    return Ok(chosen.take());
+                }
+                let began = platform.now();
+                self.await_habits().await?;
+                if platform.now() - began > LONG_HOLD {
+                    return Ok(None);
+                }
+                self.admitted.notary.showing_life(self.choose(plan)).await.map(Some)
+            };
+            let Some(choice) = race(Box::pin(choice).map(Some), crowd.is_blocked().map(|()| None)).await
+            else {
+                // The rehearsal that it waits for may be waiting for its connection to end.
+                drop(greeted.server);
+                self.await_habits().await?;
+                chosen = Some(self.admitted.notary.showing_life(self.choose(plan)).await?);
+                start = Start::Prepared(greeted.prepared.into());
+                continue;
+            };
+            if let Some(sending) = choice? {
                 let began = platform.now();
                 self.admitted.until_fit(&mut greeted.server).await?;
                 if platform.now() - began <= LONG_HOLD {

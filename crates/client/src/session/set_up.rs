@@ -241,7 +241,7 @@ impl<P: Platform> Admitted<P> {
         let said = match set_up.as_mut().output_mut() {
             None => Some(output(greeting.as_mut()).await?),
             Some(Ok((prepared, gauge))) if self.course(prepared, gauge) == Course::CarryOn => {
-                Some(self.notary.beside(Phase::HANDSHAKE, output(greeting.as_mut())).await?)
+                Some(self.notary.beside(Phase::DIAL, output(greeting.as_mut())).await?)
             }
             _ => None,
         };

@@ -13,10 +13,10 @@ use blindnotary_tls::Plaintext;
 use blindnotary_transport::{
     Platform,
     answer::ResponseSummary,
-    platform::within,
+    platform::{race, within},
     server::{direct::Direct, set_cookies::SetCookies},
 };
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 
 use super::requests::{explain, target_of};
 use crate::context::Context;
@@ -35,11 +35,11 @@ const USUAL_ID: usize = 128;
 /// Room enough for most tokens that a response gives.
 const USUAL_TOKEN: usize = 512;
 
-/// A connection for each of some requests, by its index.
-pub type Connections<'a, P> = BTreeMap<usize, Direct<'a, P>>;
+/// A connection for each of some requests, by its index, or none if it couldn't be made.
+pub type Connections<'a, P> = BTreeMap<usize, Option<Direct<'a, P>>>;
 
 /// What lookups have found.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Foreseen {
     pub set_cookies: Arc<SetCookies>,
     /// The login's values, and those that were found.
@@ -61,7 +61,9 @@ pub async fn connect_ahead<'a, P: Platform>(
             connections.clear();
             login.submission(&mut heeded).await;
         }
+        connections.clear();
         *connections = connect_all(context, template, sources).await;
+        connections.retain(|_, direct| direct.is_some());
     }
 }
 
@@ -84,14 +86,15 @@ pub async fn look_up<'a, P: Platform>(
         let request = &template.requests()[index];
         let Ok(bytes) = template.fill(index, &foreseen.values) else { continue };
         let was_held = held.contains_key(&index);
-        let mut fetched = fetch(
-            context,
-            held.remove(&index).or(fresh.remove(&index)),
-            request,
-            &bytes,
-            &foreseen.set_cookies,
-        )
-        .await;
+        let direct = match held.remove(&index).or(fresh.remove(&index)) {
+            Some(direct) => direct,
+            None => {
+                // The server may allow only one connection.
+                (held, fresh) = Default::default();
+                connect(context, request).await
+            }
+        };
+        let mut fetched = fetch(context, direct, request, &bytes, &foreseen.set_cookies).await;
         // The server may have tired of a connection that waited.
         if fetched.is_none() && was_held {
             fetched =
@@ -197,6 +200,7 @@ pub async fn fetch<P: Platform>(
     // A response that is cut short or late may have set its cookies too.
     let plaintext = answering.plaintext().ok()?;
     set_cookies.note(None, &plaintext.data);
+    drop(answering);
     read?.ok()?;
     let mut answer = ResponseSummary::of(&plaintext, request.method())?;
     let name = request.host().parse().ok()?;
@@ -206,6 +210,7 @@ pub async fn fetch<P: Platform>(
     Some((answer, plaintext))
 }
 
+/// Leaves out any connection that would have to wait for others, since those may be the ones that are kept here.
 async fn connect_all<'a, P: Platform>(
     context: &'a Context<P>,
     template: &Template,
@@ -213,7 +218,12 @@ async fn connect_all<'a, P: Platform>(
 ) -> Connections<'a, P> {
     let mut connecting = Vec::new();
     for &index in indexes {
-        connecting.push(async move { Some((index, connect(context, &template.requests()[index]).await?)) });
+        let request = &template.requests()[index];
+        connecting.push(async move {
+            let crowd = context.surveys.crowd(target_of(context, &request.host().parse().ok()?, request));
+            let connected = connect(context, request).map(|direct| Some((index, direct)));
+            race(connected, crowd.is_blocked().map(|()| None)).await
+        });
     }
     join_all(connecting).await.into_iter().flatten().collect()
 }

@@ -1,5 +1,6 @@
 //! The proof of a template: as few sessions as its requests and their servers allow, side by side where they can be.
 
+mod deal;
 mod lookup;
 mod options;
 mod paging;
@@ -28,17 +29,19 @@ use futures::{
     channel::oneshot,
     future::{join, join_all, maybe_done},
 };
+use parking_lot::Mutex;
 
+pub use self::{
+    deal::Deal,
+    options::{Preview, TemplateOptions},
+    sessions::Share,
+};
 use self::{
     lookup::Connections,
     requests::target_of,
     run::Run,
-    sessions::{Cue, Ended, Sessions},
+    sessions::{Cue, Ended, Sessions, is_lack_of_notary},
     sharing::Sharing,
-};
-pub use self::{
-    options::{Preview, TemplateOptions},
-    sessions::Share,
 };
 use crate::{
     context::{Context, minute::Minute},
@@ -67,21 +70,9 @@ impl From<Values> for Login {
     }
 }
 
-/// For each of `fetches`, the index of its fleet. Every fleet gets one, and each further one goes to the fleet that has
-/// the most notaries left of the number that it `lists`.
-pub fn fleet_of_each(fetches: usize, lists: Vec<usize>) -> Vec<usize> {
-    let mut fleets = Vec::from_iter(0..lists.len());
-    while fleets.len() < fetches {
-        let left = |&index: &usize| {
-            lists[index] as isize - fleets.iter().filter(|&&it| it == index).count() as isize
-        };
-        fleets.extend((0..lists.len()).rev().max_by_key(left));
-    }
-    fleets
-}
-
 /// The fleets that a template's sessions go through.
 pub struct Fleets<F> {
+    pub deal: Deal,
     /// Makes one session's way to its fleet.
     pub for_share: F,
     pub trust: Vec<Trust>,
@@ -89,7 +80,7 @@ pub struct Fleets<F> {
 
 pub async fn prove<P: Platform>(
     context: &Context<P>,
-    Fleets { for_share, trust }: Fleets<impl Fn(&Share) -> (Fleet, Roster)>,
+    Fleets { deal, for_share, trust }: Fleets<impl Fn(&Deal, &Share) -> (Fleet, Roster)>,
     template: &Template,
     login: impl Future<Output = Result<Login, Error>>,
     options: &TemplateOptions,
@@ -99,8 +90,10 @@ pub async fn prove<P: Platform>(
     let template = &options.limit_repeats(as_written);
     let keeping = context.keeping(Some(template), template.requests().iter().all(|it| it.repeatable()));
     let awaited = &AwaitedLogin::new(&options.signal);
+    let deal = &Mutex::new(deal);
     let mut sessions = Sessions::new(template, |share: Share, capacity, cued| {
-        fetch_on_cue(context, for_share(&share), (template, minute), (share, capacity), awaited, cued)
+        let fleet = for_share(&deal.lock(), &share);
+        fetch_on_cue(context, fleet, (template, minute), (share, capacity), awaited, cued)
     });
     let set_cookies = &Arc::<SetCookies>::default();
     let mut login = pin!(maybe_done(async {
@@ -147,29 +140,39 @@ pub async fn prove<P: Platform>(
         sessions.open_all(&sharing, habits, |index| lookup::likely_len(template, index, known), |_| 0);
     }
     let (found, compiled) = sessions.beside(join(output(looking.as_mut()), output(compiling))).await?;
-    let (foreseen, failure) = match compiled.and(found) {
+    let (foreseen, mut failure) = match compiled.and(found) {
         Ok(foreseen) => (foreseen, None),
         Err(error) => (Default::default(), Some(error)),
     };
     drop(looking);
 
-    let mut run = Run::new(
-        (template, options, keeping.as_ref()),
-        minute,
-        values,
-        foreseen,
-        attempts,
-        context.platform.now(),
-    );
+    let begin = |attempts| {
+        let parts = (template, options, keeping.as_ref());
+        Run::new(parts, minute, values.clone(), foreseen.clone(), attempts, context.platform.now())
+    };
+    let (mut run, mut stats) = (begin(attempts), Stats::default());
     let proved = async {
-        let mut stats = sessions.finish(&mut run, failure).await?;
         loop {
-            let shares = Box::pin(run.further_shares(context)).await?;
-            if shares.is_empty() {
-                break;
+            match sessions.finish(&mut run, &mut stats, failure.take()).await {
+                Ok(()) => {
+                    let shares = Box::pin(run.further_shares(context)).await?;
+                    if shares.is_empty() {
+                        break;
+                    }
+                    sessions.open_further(shares, &run);
+                }
+                // Only a template whose requests are all repeatable has several sets.
+                Err(error) => {
+                    let stranded = run.stranded.filter(|_| is_lack_of_notary(&error));
+                    let next = stranded.and_then(|set| deal.lock().without_stranding(set));
+                    let Some(next) = next else { return Err(error) };
+                    *deal.lock() = next;
+                    context.report(Progress::Retrying { cause: &error });
+                    stats.setbacks.push(error);
+                    run = begin(std::mem::take(&mut run.attempts));
+                    sessions.open_again();
+                }
             }
-            sessions.open_further(shares, &run);
-            stats.add(sessions.finish(&mut run, None).await?);
         }
         let proved = disclose(context, trust, options, &mut run).await;
         let proved = proved.map_err(|error| run.knowing_ends(error))?;

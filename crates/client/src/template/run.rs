@@ -41,6 +41,8 @@ pub struct Run<'a> {
     refused: paging::Refusals,
     /// How long the server has asked the next session to wait.
     pub wait: Duration,
+    /// The first set of pages whose session found no notary.
+    pub stranded: Option<usize>,
     pub fetched: Vec<(Share, Box<Fetched>)>,
     /// Those of all sessions that have ended.
     pub attempts: Attempts,
@@ -82,6 +84,7 @@ impl<'a> Run<'a> {
             may_share: true,
             refused: paging::Refusals::new(),
             wait: Duration::ZERO,
+            stranded: None,
             fetched: Vec::new(),
             attempts,
         }

@@ -1,6 +1,6 @@
 //! A template's open sessions: those that wait for their requests, and those that are under way.
 
-use blindnotary_decisions::{Error, login::retry::Attempts};
+use blindnotary_decisions::{Error, Kind, Party, login::retry::Attempts};
 use blindnotary_tls::record::MAX_PLAINTEXT;
 use blindnotary_transport::{platform::race, request::MAX_REQUEST, server::habits::Habits};
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
@@ -53,12 +53,19 @@ pub struct Ended {
     pub outcome: Result<Option<Box<Fetched>>, Error>,
 }
 
+/// Whether a session failed because every notary was down, or served another set of pages.
+pub fn is_lack_of_notary(error: &Error) -> bool {
+    error.party() == Party::Notary && matches!(error.cause(), Kind::Unreachable | Kind::TooFewNotaries)
+}
+
 pub struct Sessions<'a, Start, Session> {
     template: &'a Template,
     /// Starts a session for a share, with a capacity, that waits for its cue.
     start: Start,
     open: FuturesUnordered<Session>,
     uncued: Vec<Uncued<'a>>,
+    /// The shares that the proof began with, and their capacities.
+    first: Vec<(Share, usize)>,
 }
 
 impl<'a, Start, Session> Sessions<'a, Start, Session>
@@ -67,7 +74,7 @@ where
     Session: Future<Output = Ended>,
 {
     pub fn new(template: &'a Template, start: Start) -> Self {
-        Self { template, start, open: FuturesUnordered::new(), uncued: Vec::new() }
+        Self { template, start, open: FuturesUnordered::new(), uncued: Vec::new(), first: Vec::new() }
     }
 
     /// Opens a session for each fetch of each group. `len` gives the length that a request will likely have, and
@@ -82,8 +89,16 @@ where
         for group in sharing.groups(self.template, habits, &len) {
             let capacity = group.iter().map(|&index| len(index)).sum::<usize>() + spare(&group);
             for fetch in 0..self.template.fetches() {
-                self.open(Share { group: group.clone(), fetch, shunned: None }, capacity, None);
+                self.first.push((Share { group: group.clone(), fetch, shunned: None }, capacity));
             }
+        }
+        self.open_again();
+    }
+
+    /// Opens the sessions that the proof begins with.
+    pub fn open_again(&mut self) {
+        for (share, capacity) in self.first.clone() {
+            self.open(share, capacity, None);
         }
     }
 
@@ -113,10 +128,14 @@ where
         race(async { Ok(work.await) }, failure).await
     }
 
-    /// Runs every session to its end, and returns what they cost. After a `failure` those under way are seen
+    /// Runs every session to its end, and adds what they cost to the `total`. After a `failure` those under way are seen
     /// through. Dropped, each would cost the login a session.
-    pub async fn finish(&mut self, run: &mut Run<'a>, mut failure: Option<Error>) -> Result<Stats, Error> {
-        let mut total = Stats::default();
+    pub async fn finish(
+        &mut self,
+        run: &mut Run<'a>,
+        total: &mut Stats,
+        mut failure: Option<Error>,
+    ) -> Result<(), Error> {
         let mut may_renew = true;
         loop {
             if self.open.is_empty() && failure.is_none() && std::mem::take(&mut may_renew) {
@@ -130,7 +149,7 @@ where
             run.wait = Default::default();
             self.uncued.retain(|_| failure.is_none());
             let Some(Ended { share, mut stats, attempts, outcome }) = self.open.next().await else {
-                return failure.map_or(Ok(total), Err);
+                return failure.map_or(Ok(()), Err);
             };
             let heirs = outcome.and_then(|fetched| match fetched {
                 Some(fetched) => run.note(&share, fetched),
@@ -149,6 +168,7 @@ where
                 noted => {
                     run.attempts.absorb(attempts);
                     if let Err(error) = noted {
+                        run.stranded = run.stranded.or(is_lack_of_notary(&error).then_some(share.fetch));
                         failure = Some(Attempts::graver(failure.take(), error));
                     }
                 }

@@ -12,7 +12,7 @@ use crate::{
 /// Sessions of one request that may fail at any stage.
 const MAX_FAILED: usize = 6;
 /// Sessions of one request that may end early at no cost to the login, having been committed during a pause or
-/// cut off by a relay. A notary that guesses right goes unseen in them, so they are few.
+/// cut off by a relay or a long wait. A notary that guesses right goes unseen in them, so they are few.
 const MAX_FREE: usize = 2;
 
 /// A session that failed.
@@ -211,8 +211,10 @@ impl Attempts {
 
     /// What the call has done so far.
     pub fn effects(&self) -> Effects {
-        // A relay that failed in call after call would otherwise give a notary any number of sessions.
-        let was_cut_off = |it: &Setback| it.stage.is_excused() && it.error.cause() == Kind::RelayLost;
+        // A relay or a server that failed in call after call would otherwise give a notary any number of sessions.
+        let was_cut_off = |it: &Setback| {
+            it.stage.is_excused() && matches!(it.error.cause(), Kind::RelayLost | Kind::HungUp)
+        };
         let lost_some = self.budget.spent() > 0 || self.setbacks.iter().any(was_cut_off);
         Effects {
             delivered: self.delivered.clone(),

@@ -11,8 +11,8 @@ use blindnotary_tls::{self as tls, Alone, Collector, Keys, Plaintext, Terms, Ver
 
 use crate::{
     Platform,
-    platform::{random, within},
-    server::{Said, Server, Target, response::Response, survey::Surveys},
+    platform::{on_heap, random, within},
+    server::{Said, Server, Target, crowd::Place, response::Response, survey::Surveys},
 };
 
 /// How long a server of TLS 1.3 gets to send its tickets, or to object to an empty certificate.
@@ -50,15 +50,15 @@ impl Target<'_> {
             true => Terms::default(),
             false => surveys.terms(platform, *self).await?,
         };
-        let mut said = self.shake_hands(platform, terms, time_ms).await?;
+        let mut said = self.shake_hands(platform, surveys, terms, time_ms).await?;
         // The refusal may point to other terms, which spares the wait for the survey's second round.
         if let Some(likely) = said.as_ref().err().and_then(tls::Survey::pointed_to).filter(|&it| it != terms)
         {
-            (terms, said) = (likely, self.shake_hands(platform, likely, time_ms).await?);
+            (terms, said) = (likely, self.shake_hands(platform, surveys, likely, time_ms).await?);
         }
         if said.as_ref().is_err_and(refuses_terms) {
             terms = surveys.after_refusal(platform, *self, terms).await?;
-            said = self.shake_hands(platform, terms, time_ms).await?;
+            said = self.shake_hands(platform, surveys, terms, time_ms).await?;
         }
         Ok(said.inspect(|_| surveys.note_terms(*self, terms))?)
     }
@@ -67,12 +67,29 @@ impl Target<'_> {
     pub async fn shake_hands<'p, P: Platform>(
         &self,
         platform: &'p P,
+        surveys: &Surveys,
+        terms: Terms,
+        time_ms: u64,
+    ) -> Result<Said<Direct<'p, P>>, Error> {
+        let crowd = surveys.crowd(*self);
+        let (mut place, mut tries) = crowd.enter(platform).await;
+        loop {
+            let mut outcome = on_heap(|| self.shake_hands_once(platform, place, terms, time_ms)).await;
+            let Some(next) = tries.after(&mut outcome).await else { return outcome };
+            place = next;
+        }
+    }
+
+    async fn shake_hands_once<'p, P: Platform>(
+        &self,
+        platform: &'p P,
+        place: Place,
         terms: Terms,
         time_ms: u64,
     ) -> Result<Said<Direct<'p, P>>, Error> {
         let roots = self.chain_roots();
         let mut alone = Alone::new(self.name, terms, &roots, time_ms, random(), random());
-        let mut server = Server::new(platform, self.connect(platform).await?);
+        let mut server = Server::new(platform, self.connect(platform, place).await?);
         let mut outcome = None;
         let handshake = server.converse(alone.outgoing(), |bytes, answer| {
             outcome = if bytes.is_empty() { Err(alone.closed()) } else { alone.read(bytes) }?;

@@ -1,5 +1,6 @@
 //! The connection to the server that is being notarized.
 
+pub mod crowd;
 pub mod direct;
 pub mod filter;
 pub mod habits;
@@ -20,7 +21,10 @@ use blindnotary_decisions::{
 use blindnotary_tls::{self as tls, Point, Roots, ServerName, Terms, Version, v12, v13};
 use futures::{AsyncReadExt, AsyncWriteExt};
 
-use self::relay::{Count, RelayWatch, is_link_clear};
+use self::{
+    crowd::Place,
+    relay::{Count, RelayWatch, is_link_clear},
+};
 use crate::{Platform, platform::within};
 
 /// For the name's lookup, again for the dial, and again for each flight of the server's.
@@ -47,11 +51,16 @@ pub struct Target<'a> {
     pub hello: tls::HelloStyle,
 }
 
+/// A connection on which nothing has been sent.
+pub struct Dialled<P: Platform>(P::Stream, Place);
+
 /// An open connection to a server.
 pub struct Server<'a, P: Platform> {
     /// What it was dialled through.
     pub platform: &'a P,
     stream: P::Stream,
+    place: Place,
+    is_answered: bool,
     buffer: Vec<u8>,
     /// When the connection was made.
     pub connected: Duration,
@@ -126,10 +135,10 @@ impl Target<'_> {
     pub async fn greet<'a, P: Platform>(
         &self,
         platform: &'a P,
-        stream: P::Stream,
+        dialled: Dialled<P>,
         ClientHello { terms, random, share, time_ms }: ClientHello,
     ) -> Result<Said<(Server<'a, P>, Greeting)>, Error> {
-        let mut server = Server::new(platform, stream);
+        let mut server = Server::new(platform, dialled);
         self.in_time(platform, async {
             let said = match terms.mode.suite.version() {
                 Version::Tls12 => {
@@ -188,10 +197,10 @@ impl Target<'_> {
     }
 
     /// Opens a connection, and sends nothing.
-    pub async fn connect<P: Platform>(&self, platform: &P) -> Result<P::Stream, Error> {
+    pub async fn connect<P: Platform>(&self, platform: &P, place: Place) -> Result<Dialled<P>, Error> {
         let dial = platform.dial_server(self.locate(platform).await?);
-        self.in_time(platform, async { dial.await.map_err(|error| self.unreachable("connect to", &error)) })
-            .await
+        let dial = async { dial.await.map_err(|error| self.unreachable("connect to", &error)) };
+        Ok(Dialled(self.in_time(platform, dial).await?, place))
     }
 
     fn unreachable(&self, verb: &str, error: &io::Error) -> Error {
@@ -203,10 +212,12 @@ impl Target<'_> {
 }
 
 impl<'a, P: Platform> Server<'a, P> {
-    fn new(platform: &'a P, stream: P::Stream) -> Self {
+    fn new(platform: &'a P, Dialled(stream, place): Dialled<P>) -> Self {
         Self {
             platform,
             stream,
+            place,
+            is_answered: false,
             buffer: vec![0; 64 << 10],
             connected: platform.now(),
             round_trip: Duration::MAX,
@@ -337,6 +348,9 @@ impl<'a, P: Platform> Server<'a, P> {
         // This read may be the last, and must then leave no doubt behind.
         if let Some(count) = self.counted {
             self.is_relay_gone(count);
+        }
+        if matches!(read, Ok(1..)) && !std::mem::replace(&mut self.is_answered, true) {
+            self.place.note_answer();
         }
         match read {
             Ok(length) => Ok(&self.buffer[..length]),

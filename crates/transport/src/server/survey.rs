@@ -2,23 +2,25 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use blindnotary_decisions::{Error, Kind, watched::Watched};
-use blindnotary_tls::{Inquiry, Mode, Survey, Terms, Version, v13::TicketLengths};
+use blindnotary_decisions::{Error, Kind, Party, watched::Watched};
+use blindnotary_tls::{Inquiry, Mode, Suite, Survey, Terms, Version, v13::TicketLengths};
 use futures::{future::join_all, lock};
 use parking_lot::Mutex;
 
 use crate::{
     Platform,
-    platform::{random, within},
-    server::{GREETING, Server, Target, habits::Remembered},
+    platform::{on_heap, random, within},
+    server::{
+        GREETING, Server, Target,
+        crowd::{Crowd, SPACING},
+        habits::Remembered,
+    },
 };
 
 /// The least time that an inquiry after the first gets. Some servers ignore a hello that they don't like.
 const INQUIRY: Duration = Duration::from_secs(2);
 /// The least time that it gets in a second survey. A server that is overloaded is as slow the second time as the first.
 const LAST_INQUIRY: Duration = Duration::from_secs(8);
-/// The pause between connections to a server that has dropped one, since it may allow an address only a few at once.
-const SPACING: Duration = Duration::from_millis(100);
 /// How many relays may fail under one survey, each giving way to another.
 const MAX_RELAYS_LOST: usize = 3;
 /// How many servers a client remembers.
@@ -33,7 +35,11 @@ fn key(target: Target<'_>) -> Key {
 
 /// What a client has learned about servers.
 #[derive(Default)]
-pub struct Surveys(Mutex<HashMap<Key, Arc<Notes>>>);
+pub struct Surveys {
+    notes: Mutex<HashMap<Key, Arc<Notes>>>,
+    /// By the server's name.
+    crowds: Mutex<HashMap<String, Crowd>>,
+}
 
 /// What it has learned about one.
 #[derive(Default)]
@@ -67,7 +73,7 @@ enum Finding {
 impl Surveys {
     /// What is remembered of this server.
     pub fn notes(&self, target: Target<'_>) -> Arc<Notes> {
-        let mut all = self.0.lock();
+        let mut all = self.notes.lock();
         if all.len() > MAX_KNOWN {
             all.clear();
         }
@@ -78,6 +84,15 @@ impl Surveys {
             notes.finding.lock().get_or_insert(Finding::Takes(Terms::new(mode, target.hello)));
         }
         notes
+    }
+
+    /// The client's connections to this server.
+    pub fn crowd(&self, target: Target<'_>) -> Crowd {
+        let mut all = self.crowds.lock();
+        if all.len() > MAX_KNOWN {
+            all.clear();
+        }
+        all.entry(target.name.to_string()).or_default().clone()
     }
 
     fn finding(&self, target: Target<'_>) -> Option<Finding> {
@@ -144,22 +159,6 @@ impl Surveys {
         !target.only_tls13 && !target.wants_browser() && self.finding(target).is_none()
     }
 
-    /// Makes a connection while the client has no survey, rehearsal or handshake for tickets under way at this server.
-    pub async fn alone<T>(
-        &self,
-        platform: &impl Platform,
-        target: Target<'_>,
-        dial: impl Future<Output = T>,
-    ) -> T {
-        let notes = self.notes(target);
-        // In the order in which a rehearsal takes them.
-        let _rehearsing = notes.habits.lock().await;
-        let _surveying = notes.surveying.lock().await;
-        let _learning = notes.learning_tickets.lock().await;
-        platform.sleep(SPACING).await;
-        dial.await
-    }
-
     /// The known terms, or else those that a survey finds.
     pub async fn terms(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
         match self.known(target) {
@@ -203,15 +202,17 @@ impl Surveys {
         let new = if target.only_tls13 { Survey::of_tls13 } else { Survey::new };
         let new = || new(target.name).in_style(target.hello);
         let (mut first, stale) = (new(), self.known(target));
-        let terms = match self.survey(platform, (target, stale), &mut first, INQUIRY).await {
+        let terms = match self.survey(platform, (target, stale), &mut first, false).await {
             // A link that stalls or a server that is overloaded drops a hello, but seldom the same one twice.
             Err(_) if first.is_in_doubt() => {
-                self.survey(platform, (target, stale), &mut new(), LAST_INQUIRY).await?
+                self.survey(platform, (target, stale), &mut new(), true).await?.0
             }
-            Ok(terms) if first.may_have_missed(terms) && self.news(target, stale).is_none() => {
-                self.survey(platform, (target, stale), &mut new(), LAST_INQUIRY).await.unwrap_or(terms)
+            Ok((terms, was_crowded))
+                if (was_crowded || first.may_have_missed(terms)) && self.news(target, stale).is_none() =>
+            {
+                self.survey(platform, (target, stale), &mut new(), true).await.map_or(terms, |it| it.0)
             }
-            outcome => outcome?,
+            outcome => outcome?.0,
         };
         let terms = self.news(target, stale).unwrap_or(terms);
         self.note(target, Finding::Takes(terms));
@@ -223,48 +224,98 @@ impl Surveys {
         self.known(target).filter(|&terms| Some(terms) != stale)
     }
 
+    /// Also returns whether the terms may be dear only because the client's other connections crowded the first inquiry out.
+    /// In the survey that `is_last`, an inquiry that may have been is made again.
     async fn survey(
         &self,
         platform: &impl Platform,
         (target, stale): (Target<'_>, Option<Terms>),
         survey: &mut Survey,
-        patience: Duration,
-    ) -> Result<Terms, Error> {
-        let mut inquiries = survey.inquiries(random);
-        let began = platform.now();
-        let server = Server::new(platform, target.connect(platform).await?);
-        let round_trip = target.in_time(platform, ask(server, &mut inquiries[0])).await?;
-        *self.notes(target).round_trip.lock() = Some(round_trip);
+        is_last: bool,
+    ) -> Result<(Terms, bool), Error> {
+        let (crowd, mut inquiries) = (&self.crowd(target), survey.inquiries(random));
+        let asking = Asking { platform, target, crowd, limit: None, insists: is_last };
+        let Asked { round_trip, took, was_crowded } = on_heap(|| asking.ask(&mut inquiries[0])).await?;
+        *self.notes(target).round_trip.lock() = round_trip;
         // Any longer went on waiting for a relay.
-        let took = (platform.now() - began).min(GREETING);
-        let (limit, spacing) = (patience.max(4 * took), SPACING + took.min(INQUIRY));
+        let took = took.min(GREETING);
+        let (patience, spacing) = (if is_last { LAST_INQUIRY } else { INQUIRY }, SPACING + took.min(INQUIRY));
+        let asking = &Asking { limit: Some(patience.max(4 * took)), ..asking };
         let mut mishap = None;
         loop {
             if let Some(terms) = self.news(target, stale).map(Ok).or_else(|| survey.conclude(&inquiries)) {
-                return terms.map_err(|lack| mishap.unwrap_or(lack.into()));
+                let terms = terms.map_err(|lack| mishap.unwrap_or(lack.into()))?;
+                return Ok((terms, was_crowded && terms.mode.suite != Suite::Tls12Aes128));
             }
             self.note(target, survey.likely().map_or(Finding::Hardened, Finding::Suggests));
             inquiries = survey.inquiries(random);
             // Each connection is dropped at its answer, so a server that takes one at a time gets to all.
             let asked = inquiries.iter_mut().zip(0..).map(|(inquiry, number)| async move {
-                if number > 0 && patience == LAST_INQUIRY {
+                if number > 0 && is_last {
                     platform.sleep(spacing * number).await;
                 }
-                let asking =
-                    async { ask(Server::new(platform, target.connect(platform).await?), inquiry).await };
-                within(platform, limit, asking).await
+                on_heap(|| asking.ask(inquiry)).await
             });
-            let outcomes = join_all(asked).await;
-            mishap = mishap.or(outcomes.into_iter().flatten().find_map(Result::err));
+            mishap = mishap.or(join_all(asked).await.into_iter().find_map(Result::err));
         }
     }
 }
 
-/// Returns how long the answer took to begin.
-async fn ask(mut server: Server<'_, impl Platform>, inquiry: &mut Inquiry) -> Result<Duration, Error> {
-    let hello = inquiry.hello().to_vec();
-    server
-        .converse(hello, |bytes, _| Ok(bytes.is_empty() || inquiry.read(bytes)))
-        .await
-        .map(|_| server.round_trip)
+/// How a round's inquiries are made.
+struct Asking<'a, P> {
+    platform: &'a P,
+    target: Target<'a>,
+    crowd: &'a Crowd,
+    /// After this long, silence counts as a refusal. A survey's first inquiry has none, and fails if the server is silent.
+    limit: Option<Duration>,
+    /// Whether to ask again after a hang-up that the client's other connections may explain.
+    insists: bool,
+}
+
+/// How an inquiry went.
+struct Asked {
+    /// How long the answer, or the hang-up, took to begin.
+    round_trip: Option<Duration>,
+    /// With the dial.
+    took: Duration,
+    /// Whether it got no answer, beside other connections.
+    was_crowded: bool,
+}
+
+impl<P: Platform> Asking<'_, P> {
+    async fn ask(&self, inquiry: &mut Inquiry) -> Result<Asked, Error> {
+        let Self { platform, target, crowd, limit, insists } = *self;
+        let (mut place, mut tries) = crowd.enter(platform).await;
+        loop {
+            let (began, mut is_answered) = (platform.now(), false);
+            let asking = async {
+                let mut server = Server::new(platform, target.connect(platform, place).await?);
+                let conversing = server.converse(inquiry.hello().to_vec(), |bytes, _| {
+                    is_answered |= !bytes.is_empty();
+                    Ok(bytes.is_empty() || inquiry.read(bytes))
+                });
+                _ = if limit.is_some() {
+                    conversing.await?
+                } else {
+                    target.in_time(platform, conversing).await?
+                };
+                Ok::<_, Error>(server.round_trip)
+            };
+            let outcome = match limit {
+                Some(limit) => within(platform, limit, asking).await.transpose(),
+                None => asking.await.map(Some),
+            };
+            let (took, was_crowded) = (platform.now() - began, !is_answered && tries.company().0 > 0);
+            let asks_again = !is_answered
+                && match &outcome {
+                    Ok(_) => insists,
+                    Err(error) => error.party() == Party::Server && (insists || limit.is_none()),
+                };
+            let next = if asks_again { tries.again().await } else { None };
+            let Some(next) = next else {
+                return outcome.map(|round_trip| Asked { round_trip, took, was_crowded });
+            };
+            place = next;
+        }
+    }
 }

@@ -16,7 +16,7 @@ use blindnotary_wire::HEARTBEAT;
 use futures::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
-use super::{Server, Target, survey::Surveys};
+use super::{Server, Target, crowd::Crowd, survey::Surveys};
 use crate::{
     Platform,
     platform::{LastMessage, Pump, relays::Relays},
@@ -66,7 +66,7 @@ impl Relayed {
             named_mode: None,
             hello: Default::default(),
         };
-        Ok(Server::new(self, target.connect(self).await?))
+        Ok(Server::new(self, target.connect(self, Crowd::default().enter(self).await.0).await?))
     }
 
     async fn fetch(&self) -> Result<usize, Error> {
