@@ -27,8 +27,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | If all notaries drain at once, as after a restore, one slow borrower can keep its notary away for 40 s. The backlog then costs newcomers up to 9 s. No test | Start each notary as soon as it has exited | [More](../promises-checked-0.6.0.md#the-failures) |
 | A notary whose `bandwidth_mbit` is far too high admits a whole burst, so others wait up to 32 s and a bank up to 28 s. The fault `full-links` has that setting, and can end in `BROKEN` | Set it to what the link really sends | [More](../promises-checked-0.6.0.md#the-failures) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |
-| At a bank that allows an address one connection, a template of three or more sessions often fails, even after it has sent POSTs | Use a template of one session | [More](own-sessions-shut-each-other-out.md) |
-| At a TLS 1.3 bank that allows an address two connections, about one survey in eight settles on AES-256 though the bank has AES-128. On 3 Mbit/s, two requests then take 105 MB and 5 minutes, in place of 29 MB and 83 s, and can lose two sessions. No test | Name the mode in the template, as `tls` | [More](survey-settles-on-aes-256.md) |
 
 ### The log
 
@@ -573,6 +571,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [POSTs whose pages had ended spent the proof's minute](finished-posts-spent-the-minute.md)
 - [JSON Lines that were cut after the first passed for a whole page](json-lines-cut-after-the-first.md)
 - [Two bytes before a pause passed for close_notify, and lost a POST](two-bytes-passed-for-close-notify.md)
+- [Stray bytes behind a whole page lost a POST](stray-bytes-lost-a-post.md)
 - [A later failure threw a POST's capture away](later-failures-lost-a-posts-capture.md)
 - [A page as long as a ticket was skipped](page-passed-for-a-ticket.md)
 
@@ -630,6 +629,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A stale gauge folded a test that fitted](a-stale-gauge-folds.md)
 - [A POST was written to a connection that the bank had closed](post-written-to-a-closed-connection.md)
 - [Relying on a bank's patience lost proofs](shown-patience-lost-proofs.md)
+- [A link that slowed sharply cost a GET's login a session](slowed-link-cost-a-session.md)
+- [A template's sessions shut each other out at a bank that allows one connection](own-sessions-shut-each-other-out.md)
+- [At a bank that allows two connections, the survey settled on AES-256](survey-settles-on-aes-256.md)
+- [A long request on a weak link missed its handshake three times](long-request-missed-its-handshake.md)
+- [A set of pages was left with no notary, though enough served](stranded-set-of-pages.md)
+- [An eviction crossed the key exchange, and spent a login](eviction-spent-a-login.md)
 - [The trial of a bank's patience could outlast its 20 s](trial-was-not-watched.md)
 
 ## The packages and the extension

@@ -1,13 +1,19 @@
 # A template's sessions shut each other out at a bank that allows one connection
 
-**Open. Found by** a model that tested the clients.
+**Found by** a model that tested the clients.
 
-**How it showed.** A table of three pages sent one or two POSTs, and then failed as `unreachable` with `check_outcome`, in 5 runs of 6. Templates of three or more GETs fail too. The client makes over 30 refused dials in a few seconds. It depends on timing, and templates of two sessions passed. So did all at a bank that allows two connections.
+**How it showed.** A table of three pages sent one or two POSTs, and then failed as `unreachable` with `check_outcome`, in 5 runs of 6. Templates of three or more GETs failed too.
 
-**Cause.** `Surveys::alone` has [a dropped dial](connection-limit-failed-proofs.md) wait for surveys, rehearsals and tickets, but not for the proof's other sessions. The refusal then starts a survey, which is refused too.
+**Cause.** [A dropped dial](connection-limit-failed-proofs.md) was repeated once, after surveys, rehearsals and tickets, but not after the proof's other sessions. No other connection was repeated at all.
 
-**The trial of patience** could have held the one connection for 20 s, but [a template's sessions now make none](shown-patience-lost-proofs.md). The bug is older than the trial. Without it, one of six templates still failed, on 8 Mbit/s.
+**Fix.** `Crowd` counts every connection of a client to a server's name. One that is dropped unanswered, or ignored beside an answered one, waits until fewer are open and is made again. A drop is believed only when it recurs with no company. A connection that is merely being kept hangs up for one that waits: an early dial, a ready session, and a session that awaits its rehearsal.
 
-**A fix to try.** Count each session's connection among those that `alone` waits for.
+**Not chosen: learning the limit.** Some servers refuse a hello by hanging up, and any may drop one by chance. Either would have put all later sessions in single file.
 
-**Test.** `known_issue_a_template_of_several_sessions_fails_at_a_bank_that_allows_one_connection`.
+**Wrong guess.** We first left out connections that ended during the pause before a redial. A proxy still counted them, and its drop was believed.
+
+**Cost.** A server that refuses the cheapest mode by hanging up gets one more hello from a rehearsal or a lookup, 0.1 s later. At a bank that allows one connection, a ready session may have to be downloaded again.
+
+**What remains.** Two names of one server are counted apart. A limit that is enforced after the handshake costs a session each time.
+
+**Tests.** `crates/cli/tests/prove/crowds.rs`. All but the honest twin, a bank that drops everything, failed before the fix.

@@ -15,4 +15,4 @@
 - When the log came back, heartbeats said so before the notary had asked it about losses. With the leader 600 ms away, that spent the POST too. They now say that it is away until the answer has come. `a_login_that_ends_just_as_the_log_goes_on_is_not_spent_on_its_prepared_session` shows that, and that the heartbeats alone hold the gate.
 - Just after a reset, a notary dated new sessions ahead until its next poll. The leader's confirmation of an id checked only that it wasn't behind, and now checks both ways. The test is `a_reset_of_log_time_costs_a_new_session_no_login_and_a_prepared_one_is_warned_before_it_ends`.
 
-**What is left.** A reset doesn't interrupt the log, and an eviction gives no notice. A login that ends before the borrower has heard of either can still cost its prepared session. After a reset, a notary that is far from the leader can lose the POST with it. Closing that takes a round trip before each key exchange, or holding an evicted session's room for a second. `known_issue_a_login_that_ends_as_its_prepared_session_is_evicted_is_not_spent` shows the eviction.
+**What is left.** A reset doesn't interrupt the log. A login that ends before its notary has heard of one can still cost its prepared session, and a notary that is far from the leader can lose the POST with it. A prepared session now [asks its notary first](eviction-spent-a-login.md), which closes the same race with an eviction.

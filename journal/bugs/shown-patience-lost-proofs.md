@@ -19,4 +19,4 @@ Each is one run of a `quick` build on a busy machine.
 
 **Cost.** POSTs, guessable logins and templates that start cold lose the trial's gain on links under about 6 Mbit/s, which was 4 to 7 s of 33 to 40. They keep the earlier fold. The borrowers of the `phones` mix send a GET with a random cookie and no template, so they keep the gain in their first two sessions.
 
-**Tests.** `a_post_does_not_rely_on_the_patience_that_a_server_has_shown`, and `a_logins_last_session_…`. What remains is `known_issue_a_link_that_halves_costs_a_session_that_relied_on_the_servers_patience`.
+**Tests.** `a_post_does_not_rely_on_the_patience_that_a_server_has_shown`, and `a_logins_last_session_…`. A GET that still relies on it has [its own entry](slowed-link-cost-a-session.md).

@@ -8,7 +8,9 @@
 
 **Fix.** A proof of one page no longer makes the guess.
 
-**Wrong guess.** We first deleted it for every proof. A model that tested this saw four pages by POST at uvicorn miss their minute, which is the likelier loss. So a proof of several pages still guesses, and keeps this bug.
+**Wrong guess.** We first deleted it for every proof. A model that tested this saw four pages by POST at uvicorn miss their minute, which is the likelier loss. So a proof of several POSTs still guesses, and keeps this bug.
+
+**A second fix.** A template with one POST among its GETs no longer guesses either. At such a server that POST now waits out its share of the minute, 25 to 40 s in place of 2, and a GET that follows it has 15 s. If that GET is late, the POST's page is at least kept, where a wrong guess lost it for good. `the_only_post_among_several_pages_outlasts_a_pause_after_two_bytes` failed before it.
 
 **Cost.** At such a server a lone POST waits until the socket closes, or for 60 s. Python's asyncio closes after 30 s. `ends_after_silence_ms` shortens that.
 
