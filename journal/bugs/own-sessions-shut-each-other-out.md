@@ -10,9 +10,9 @@
 
 **Not chosen: learning the limit.** Some servers refuse a hello by hanging up, and any may drop one by chance. Either would have put all later sessions in single file.
 
-**Wrong guess.** We first left out connections that ended during the pause before a redial. A proxy still counted them, and its drop was believed.
+**Wrong guess.** We first left out connections that ended during the pause before a redial. A proxy still counted them, and its drop was believed. Then two waiting connections counted each other as company, and used up their tries by turns, which we first blamed on a slow proxy. Each try now waits for fewer than the last. A server that has ever answered also gets two more dials, after 0.5 and 2 s.
 
-**Cost.** A server that refuses the cheapest mode by hanging up gets one more hello from a rehearsal or a lookup, 0.1 s later. At a bank that allows one connection, a ready session may have to be downloaded again.
+**Cost.** A server that refuses the cheapest mode by hanging up gets one more hello from a rehearsal or a lookup, 0.1 s later. One that stops taking connections is reported 2.5 s later. At a bank that allows one connection, a ready session may have to be downloaded again.
 
 **What remains.** Two names of one server are counted apart. A limit that is enforced after the handshake costs a session each time.
 

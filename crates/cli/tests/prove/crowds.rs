@@ -50,7 +50,10 @@ fn limit(bank: SocketAddr, most: fn(&[u8]) -> usize) -> String {
         let (mut from, mut to) = (bank.try_clone()?, client.try_clone()?);
         thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write)));
         _ = io::copy(&mut &client, &mut &bank);
-        bank.shutdown(Shutdown::Write)
+        _ = bank.shutdown(Shutdown::Write);
+        // A busy bank is late in counting an end.
+        thread::sleep(Duration::from_millis(250));
+        io::Result::Ok(())
     };
     thread::spawn(move || {
         let open = Arc::new(());

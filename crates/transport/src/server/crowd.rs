@@ -12,14 +12,16 @@ use crate::{Platform, platform::within, server::Said};
 
 /// The pause before a dropped connection is made again, in which the server learns that another has ended.
 pub(super) const SPACING: Duration = Duration::from_millis(100);
+/// The pauses after drops that met no company, at a server that is known to answer. A busy one learns of an end late.
+const LATER_SPACINGS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 /// A dial that takes longer than this to fail has timed out, and wasn't turned away.
 const DROPPED_WITHIN: Duration = Duration::from_secs(5);
 /// How long a dropped connection waits for the others in all. A template's pages have no longer.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// How long a new connection leaves the way clear for one that is being made again.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(2);
-/// How often one connection is made again. Each time it has less company.
-const MAX_REDIALS: u32 = 8;
+/// How often one connection is made again.
+const MAX_REDIALS: u32 = 10;
 
 /// The connections to one server. Clones share them.
 #[derive(Clone, Default)]
@@ -62,6 +64,11 @@ pub struct Tries<'a, P> {
     crowd: &'a Crowd,
     end: Duration,
     redials: u32,
+    /// The next is made once fewer than so many are open. That falls with each try.
+    below: usize,
+    /// Whether the server may be counting a connection that it has answered, and how often that was waited out.
+    has_answered: bool,
+    later_pauses: usize,
     /// When the latest began, and what had ended by then.
     latest: (Duration, Ended),
 }
@@ -97,7 +104,16 @@ impl Crowd {
         let latest = (now, self.0.lock().ended);
         (
             self.add(Stage::Dialled),
-            Tries { platform, crowd: self, end: now + LONGEST_WAIT, redials: 0, latest },
+            Tries {
+                platform,
+                crowd: self,
+                end: now + LONGEST_WAIT,
+                redials: 0,
+                below: usize::MAX,
+                has_answered: false,
+                later_pauses: 0,
+                latest,
+            },
         )
     }
 
@@ -150,16 +166,20 @@ impl<P: Platform> Tries<'_, P> {
     pub(super) fn company(&self) -> (usize, usize) {
         let (state, before) = (self.crowd.0.lock(), self.latest.1);
         let answered = state.count(|stage| stage == Stage::Answered) + state.ended.answered - before.answered;
-        ((state.open() + state.ended.all - before.all).saturating_sub(1), answered)
+        // One that is returning may have been called only by this try's end.
+        let open = state.count(|stage| matches!(stage, Stage::Dialled | Stage::Answered));
+        ((open + state.ended.all - before.all).saturating_sub(1), answered)
     }
 
     /// The place for another try, if the client's other connections may explain this `outcome` of a hello.
     pub async fn after<T>(&mut self, outcome: &mut Result<Said<T>, Error>) -> Option<Place> {
         match outcome {
-            Ok(Err(tls::Error::Refused(_, None) | tls::Error::Closed)) => self.again().await,
-            Err(error) if error.party() == Party::Server => self.again().await,
-            _ => None,
+            Ok(Err(tls::Error::Refused(_, None) | tls::Error::Closed)) => {}
+            Err(error) if error.party() == Party::Server => {}
+            _ => return None,
         }
+        self.has_answered |= self.crowd.0.lock().ended.answered > 0;
+        self.again().await
     }
 
     /// Like [`after`](Self::after), for a try that the server has dropped or ignored.
@@ -170,17 +190,24 @@ impl<P: Platform> Tries<'_, P> {
         let may_be_mishap = is_prompt && self.redials == 0;
         // Some servers leave the excess waiting. One that has answered nothing is simply away.
         let is_explained = may_be_mishap || (others > 0 && (is_prompt || answered > 0));
-        if !is_explained || self.redials == MAX_REDIALS {
+        self.has_answered |= answered > 0;
+        let later = LATER_SPACINGS.get(self.later_pauses).filter(|_| is_prompt && self.has_answered);
+        let pause = if is_explained { SPACING } else { *later? };
+        if self.redials == MAX_REDIALS {
             return None;
         }
+        self.later_pauses += usize::from(!is_explained);
         self.redials += 1;
-        let place = self.crowd.add(Stage::Waiting(if may_be_mishap { usize::MAX } else { others }));
+        if !may_be_mishap {
+            self.below = others.min(self.below - 1).max(1);
+        }
+        let place = self.crowd.add(Stage::Waiting(self.below));
         let returns =
             self.crowd.0.until(|state| state.places.contains(&(place.id, Stage::Returning)).then_some(()));
         within(platform, self.end.saturating_sub(platform.now()), returns).await?;
         // The server may still count a connection that ends during the pause.
         let ended = self.crowd.0.lock().ended;
-        platform.sleep(SPACING).await;
+        platform.sleep(pause).await;
         self.latest = (platform.now(), ended);
         Some(place)
     }
