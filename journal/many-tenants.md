@@ -50,7 +50,7 @@ Hints of up to 45 s and three quarters of the remaining patience, in place of 30
 
 ## What is missed
 
-With 1,000 tenants of Zipf weights, those within their share have a median of 7 s and a p99 of 48. Each sends a notary less than one borrower a minute, so nothing there tells it from a tenant at three times its share. Sharing accounts through the log would help only after a minute or so: in a flood's first ten seconds, more tenants ask for their first session than the fleet can serve. With 24 such tenants the target is missed too. Only the last two are within their share, at three quarters of it, so by chance they often exceed it at one notary. Longer hints make that cost more.
+With 1,000 tenants of Zipf weights, those within their share have a median of 7 s and a p99 of 48. Each sends a notary less than one borrower a minute, so nothing there tells it from a tenant at three times its share. Sharing accounts through the log would help only after a minute or so: in a flood's first ten seconds, more tenants ask for their first session than the fleet can serve. Even exact counts would not do: 99% of those borrowers are among their tenant's first four in 70 s, and serving every tenant's first four takes about 1.2 times the capacity. With 24 such tenants the target is missed too. Only the last two are within their share, at three quarters of it, so by chance they often exceed it at one notary. Longer hints make that cost more.
 
 ## The wait for a thread
 

@@ -24,7 +24,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | With Rust 1.95, an app's module is 0.4% over its target of 2.5 MB | Build it with 1.96 | [More](module-outgrew-its-target.md) |
 | Some borrowers with under 1 Mbit/s fail | Use a faster link | |
 | A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [More](sick-relay-over-five-seconds.md) |
-| If all notaries drain at once, as after a restore, one slow borrower can keep its notary away for 40 s. The backlog then costs newcomers up to 9 s. No test | Start each notary as soon as it has exited | [More](../promises-checked-0.6.0.md#the-failures) |
 | A notary whose `bandwidth_mbit` is far too high admits a whole burst, so others wait up to 32 s and a bank up to 28 s. The fault `full-links` has that setting, and can end in `BROKEN` | Set it to what the link really sends | [More](../promises-checked-0.6.0.md#the-failures) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |
 
@@ -57,14 +56,16 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 |---|---|---|
 | Among hundreds of tenants, those within their share wait in a flood too | Add notaries | [More](../many-tenants.md) |
 | A burst delays its tenant's later borrowers until it is served | Add notaries | [More](burst-delays-later-borrowers.md) |
-| A holder of many tickets, or of one without a `jti`, who saves up places and shows them from many addresses, keeps that tenant's other borrowers out | Give each borrower one ticket, with a `jti` | |
+| A holder of many tickets, or of one that its tenant's borrowers share, who saves up places and shows them from many addresses, keeps that tenant's other borrowers out | Give each borrower one ticket of its own | [More](ticket-without-an-id.md) |
 | A fleet [under load](../../docs/performance.md#load) misses [its targets](../targets-0.5.0.md#a-fleet) for waits, goodput and capacity | Add notaries | [More](waits-near-capacity.md) |
 | When the leader's region is lost, the log can pause for just over 2 s, and a borrower elsewhere can wait just over 5 s | Leave spare notaries in each region | [More](lost-region-over-five-seconds.md) |
-| At 80% load, a region that is silent for 8 s can cost a borrower over 10 s. In the simulator 9 of the seeds 1 to 80 do that, with waits of up to 12.6 s. The test that says otherwise passes only by its seeds, and seed 35 is an expected failure | Leave spare notaries in each region | |
+| At 80% load, a region that is silent for 8 s can cost a borrower just over 10 s. In the simulator about one seed in 80 does that | Leave spare notaries in each region | [More](far-borrowers-waited-longest.md) |
 | On real machines, a flood of three times the capacity failed small tenants' borrowers too, and at 80% load 4 to 5% went to another region. From cold, a notary that dies just before its challenge costs the login a session | Add notaries | [More](left-open-in-admission-and-failover.md) |
-| Tenants take turns, so the largest bears all but the first 4 s of an overload | Add notaries | [More](../sharing-a-backlog.md) |
+| In a mild overload, all but the smallest tenants wait up to 4 s in line, and the largest bears the rest | Add notaries | [More](small-tenants-shared-a-backlog.md) |
 | In an upgrade that changes the protocol, old and new notaries can't take each other's overflow | Leave spare room in both pools | [More](old-pool-cannot-overflow.md) |
-| A stranger with no ticket can make a notary or a relay log 100 refusals a second, about 1 GB a day, and `trace` then misses honest borrowers' refusals. A relay's lines for admitted connections have no limit. No test | Limit the size of the nodes' logs | [More](../reviews/last-changes-0.6.0.md#found) |
+| In a flood by dozens or hundreds of tenants, 1 to 4% of borrowers wait over 4 s in a notary's line and are then refused | Add notaries | [More](hello-waited-in-vain.md) |
+| Two notaries that lie together can delay a borrower by one hint, of up to a minute | Revoke them | [More](two-notaries-took-turns.md) |
+| One ticket's flood at several notaries makes its tenant heavy, and a flood whose hellos all have places isn't seen as one | Give tickets a short life | [More](one-notary-made-a-tenant-heavy.md) |
 
 ### Honest borrowers who are refused
 
@@ -701,6 +702,14 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A report of demand cut its notary off from the log](demand-report-cut-a-notary-off.md)
 - [The relay and the service ignored the limit on open files](listeners-ignored-the-file-limit.md)
 - [Newcomers evicted a served POST just as the log came back](newcomers-evicted-a-served-post.md)
+- [A drain waited for sessions that a restore had doomed](drain-waited-for-doomed-sessions.md)
+- [A hello waited for seconds, and was then pushed out (open in part)](hello-waited-in-vain.md)
+- [The longest way and the longest wait fell on the same borrower](far-borrowers-waited-longest.md)
+- [Small tenants shared the largest's backlog](small-tenants-shared-a-backlog.md)
+- [One notary could make a tenant heavy everywhere](one-notary-made-a-tenant-heavy.md)
+- [Two notaries that took turns kept a borrower](two-notaries-took-turns.md)
+- [A ticket without a `jti` passed for many](ticket-without-an-id.md)
+- [A ticket's holder could write log lines without limit](log-lines-without-limit.md)
 
 ## Restores, and which history is the log's
 

@@ -47,7 +47,7 @@ pub use {
     fleet_dir::FleetDir,
     frame::{read_frame, write_frame},
     lobby::{Lobby, Place},
-    ration::Ration,
+    ration::{Ration, Subject},
     socket::{Acceptor, ClientStream, Connector, ListenError, ServerStream, accept, listen},
 };
 

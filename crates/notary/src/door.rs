@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use blindnotary_log_client::ID_LIFETIME;
 use blindnotary_net::control::{Call, read_call};
-use blindnotary_net::{Lobby, Origin, Place, Ration};
+use blindnotary_net::{Lobby, Origin, Place, Subject};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{self as trust, Certificate, SessionId, Ticket};
 use blindnotary_wire::{
@@ -45,10 +45,11 @@ enum Next {
 /// A hello with a valid ticket and offer.
 struct Applicant {
     link: Link,
+    round_trip: Duration,
     hello: Hello,
     offer: Offer,
     owner: Owner,
-    ticket: Option<Arc<str>>,
+    ticket: Arc<str>,
     /// When it came, in log time.
     came_ms: u64,
 }
@@ -75,7 +76,6 @@ pub(crate) struct Door {
     /// The sessions that a drain waits for.
     pub running: TaskTracker,
     pub controls: Controls,
-    pub refusal_lines: Ration,
 }
 
 impl Door {
@@ -118,8 +118,8 @@ impl Door {
             load: self.readiness.load(),
             others: self.others.sample(),
         };
-        let link = match self.transport.accept(socket, peer, place, greeting).await.ok()? {
-            Visitor::Borrower(link) => link,
+        let (link, round_trip) = match self.transport.accept(socket, peer, place, greeting).await.ok()? {
+            Visitor::Borrower(link, round_trip) => (link, round_trip),
             Visitor::Node(stream) => {
                 let log = &self.services.log;
                 let is_revoked = |caller, deadline| async move { log.check_revoked(&caller, deadline).await };
@@ -129,7 +129,7 @@ impl Door {
         let first = link.recv_message().await;
         let tag = if let Ok(Message::Hello(hello)) = &first { Some(hello.tag) } else { None };
         let answer = match first {
-            Ok(Message::Hello(hello)) => match self.check(&link, hello, place.origin()) {
+            Ok(Message::Hello(hello)) => match self.check(&link, round_trip, hello, place.origin()) {
                 Ok(applicant) => return Some(Next::Queue(Box::new(applicant))),
                 // A notary that is out of service may be wrong about a ticket.
                 Err(reason) => Err(self.readiness.check().err().unwrap_or(reason).into()),
@@ -140,36 +140,44 @@ impl Door {
             // It came for the greeting, or chose another notary.
             Err(_) => return None,
         };
-        let tag = tag.filter(|_| self.refusal_lines.allows(Instant::now().into_std(), false));
+        let tag = tag.filter(|_| self.services.lines.allows(Subject::Stranger));
         link.send_message(answer.unwrap_or_else(|denial| self.refuse(denial, tag, None)));
         farewell(&link).await;
         None
     }
 
-    fn check(&self, link: &Link, hello: Hello, origin: Origin) -> Result<Applicant, Reason> {
+    fn check(
+        &self,
+        link: &Link,
+        round_trip: Duration,
+        hello: Hello,
+        origin: Origin,
+    ) -> Result<Applicant, Reason> {
         let came_ms = self.now_ms()?;
         let ticket = self.check_ticket(&hello.ticket, came_ms)?;
         if Offer::is_other_version(&hello.offer) {
             return Err(Reason::Version);
         }
         let offer = Offer::parse(&hello.offer).map_err(|_| Reason::Malformed)?;
+        let id = id_of(&ticket, &hello.ticket);
         let owner = Owner { tenant: ticket.tenant.into(), origin };
-        Ok(Applicant { link: link.clone(), hello, offer, owner, ticket: ticket.id.map(Into::into), came_ms })
+        Ok(Applicant { link: link.clone(), round_trip, hello, offer, owner, ticket: id, came_ms })
     }
 
     /// Gives a hello its session when its turn comes, or refuses it with its place.
     async fn attend(&self, applicant: Applicant) {
-        let Applicant { link, hello, offer, owner, ticket, came_ms } = applicant;
+        let Applicant { link, round_trip, hello, offer, owner, ticket, came_ms } = applicant;
         let is_revoked = |issuer: &Certificate| self.services.log.is_revoked(issuer);
         let standing = self.places.redeem(&hello, &owner.tenant, came_ms, is_revoked);
         let waited = Duration::from_millis(came_ms.saturating_sub(standing.since_ms));
         self.services.metrics.places.inc_by(standing.has_place().into());
         let request = Request {
             owner: owner.clone(),
-            ticket,
+            ticket: Some(ticket),
             cost: offer.plan().cost(),
             priority: hello.priority,
             waited,
+            round_trip,
         };
         let denial = match self.admit(&link, request).await {
             Ok(admitted) => {
@@ -183,7 +191,7 @@ impl Door {
             Err(Some(denial)) => denial,
             Err(None) => return,
         };
-        let tag = self.refusal_lines.allows(Instant::now().into_std(), true).then_some(hello.tag);
+        let tag = self.services.lines.allows(Subject::Refusal).then_some(hello.tag);
         link.send_message(self.refuse(denial, tag, self.places.refuse(standing, &owner.tenant)));
         // It has no slot any more, so the lobby bounds such connections.
         let (_place, lost) = self.lobby.enter(owner.origin);
@@ -280,5 +288,35 @@ impl Door {
         // The others speak the same version, so they would refuse that borrower too.
         let others = if reason == Reason::Version { Vec::new() } else { self.others.sample() };
         Message::Refused(Refusal { reason, retry_after_ms, others, place })
+    }
+}
+
+/// What tells a verified ticket from others: its `jti`, or else its signature, of which its holder can make no second.
+fn id_of(ticket: &Ticket, token: &str) -> Arc<str> {
+    ticket.id.as_deref().or(token.rsplit('.').next()).unwrap_or(token).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_trust::testing::Fleet;
+
+    use super::*;
+
+    #[test]
+    fn a_ticket_without_a_jti_is_told_from_others_and_has_one_spelling() {
+        let fleet = Fleet::new();
+        let id = |token: &str| {
+            let mut ticket = Ticket::verify(token, &fleet.root.key(), 0).ok()?;
+            ticket.id = None;
+            Some(id_of(&ticket, token))
+        };
+        let [first, second] = [(); 2].map(|()| Ticket::mint(&fleet.issuer, "acme", 900).unwrap());
+        assert!(id(&first).is_some() && id(&first) == id(&first) && id(&first) != id(&second));
+        // The last character has four bits to spare.
+        let (rest, last) = first.split_at(first.len() - 1);
+        let next = char::from(last.as_bytes()[0] + 1);
+        for respelled in [format!("{first}=="), format!("{first} "), format!("{rest}{next}")] {
+            assert_eq!(id(&respelled), None);
+        }
     }
 }

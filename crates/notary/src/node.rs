@@ -112,7 +112,6 @@ impl Notary {
             others: Arc::new(Others::new(config.region.clone())),
             seen: Arc::default(),
             lookups: Lookups::default(),
-            refusal_lines: Default::default(),
             places: Places::new(credentials.clone()),
             running: TaskTracker::new(),
             controls: Controls {
@@ -125,6 +124,7 @@ impl Notary {
                 life: Life::new(log.clone()),
                 log,
                 losses: Default::default(),
+                lines: Default::default(),
                 keys,
                 compute,
                 room,

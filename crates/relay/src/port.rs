@@ -3,7 +3,7 @@
 use std::{net::IpAddr, sync::Arc};
 
 use blindnotary_net::{
-    Lobby, Place, Ration,
+    Lobby, Place, Ration, Subject,
     control::{self, Call},
     web::{Carrier, Front, WebSocket},
 };
@@ -15,7 +15,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, timeout},
+    time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_tungstenite::{WebSocketStream, tungstenite::Message};
@@ -42,7 +42,7 @@ pub struct Relay {
     pub(crate) running: TaskTracker,
     /// How an enrolled relay hears operators, and where it passes their commands.
     pub(crate) operators: Option<(TlsAcceptor, mpsc::Sender<Call>)>,
-    pub(crate) refusal_lines: Ration,
+    pub(crate) lines: Ration,
 }
 
 impl Relay {
@@ -57,7 +57,7 @@ impl Relay {
             front: Front::default(),
             running: TaskTracker::new(),
             operators: None,
-            refusal_lines: Ration::default(),
+            lines: Ration::default(),
         }
     }
 
@@ -79,7 +79,7 @@ impl Relay {
                 if let Ok(Some((mut browser, admitted, tag, _running, place))) = received {
                     drop(place);
                     let end = relay.tunnels.run(&mut browser, &admitted.0).await;
- log(tag, end);
+                    relay.log(if end == End::Done { Subject::Close } else { Subject::Failure }, tag, end);
                     relay.tunnels.close(browser, end).await;
                 }
             });
@@ -120,11 +120,17 @@ impl Relay {
             Err(end) => {
                 drop(running);
                 // Every other refusal comes before a ticket is accepted.
-                let has_ticket = end == End::Busy;
-                log(tag.filter(|_| self.refusal_lines.allows(Instant::now().into_std(), has_ticket)), end);
+                self.log(if end == End::Busy { Subject::Refusal } else { Subject::Stranger }, tag, end);
                 self.tunnels.close(browser, end).await;
                 None
             }
+        }
+    }
+
+    /// The line has no host, address or size, and no tenant, which may be one borrower's and is in a notary's lines too.
+    fn log(&self, subject: Subject, tag: Option<Tag>, end: End) {
+        if let Some(tag) = tag.filter(|_| self.lines.allows(subject)) {
+            tracing::info!(%tag, end = end.describe().0, "a connection ended");
         }
     }
 }
@@ -136,13 +142,6 @@ fn tag_of(first: &Message) -> Option<Tag> {
         tag: String,
     }
     serde_json::from_str::<Tagged>(first.to_text().ok()?).ok()?.tag.parse().ok()
-}
-
-/// The line has no host, address or size, and no tenant, which may be one borrower's and is in a notary's lines too.
-fn log(tag: Option<Tag>, end: End) {
-    if let Some(tag) = tag {
-        tracing::info!(%tag, end = end.describe().0, "a connection ended");
-    }
 }
 
 /// Lets a fuzzer be a browser that says `bytes`, with no server dialled. Gives what a server would be

@@ -294,8 +294,15 @@ impl Borrower {
             );
         }
         let waited = self.place.filter(|_| !priority.is_low).map_or(Duration::ZERO, |since| now - since);
-        let request = Request { owner, ticket: None, cost: self.plan.cost(), priority, waited };
         let mut path = path(self.visit, id, fleet);
+        let request = Request {
+            owner,
+            ticket: None,
+            cost: self.plan.cost(),
+            priority,
+            waited,
+            round_trip: path.round_trip,
+        };
         if let Ok(tables) = Plan::new(self.plan.mode(), self.plan.request_capacity()) {
             path.own_time += self.plan.round_trips().saturating_sub(tables.round_trips()) * path.round_trip;
             path.trips_in_a_step *= f64::from(tables.round_trips() - OTHER_ROUND_TRIPS) / f64::from(STEPS);
@@ -309,6 +316,7 @@ impl Borrower {
         connection.slot = None;
         let (notary, asked) = (connection.notary, connection.asked);
         self.place = self.place.or(asked);
+        self.visit.in_vain = self.visit.in_vain.max(asked.map_or(Duration::ZERO, |time| agenda.now - time));
         let others = fleet.others(notary, &mut agenda.rng);
         let retry_after_ms = Some(full.retry_after.as_millis() as u32);
         machine::Event::Refused(link, Refusal { reason: full.reason, retry_after_ms, others, place: None })

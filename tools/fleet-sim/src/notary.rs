@@ -14,6 +14,7 @@ use blindnotary_log_client::Division;
 use blindnotary_notary::Capacity;
 use blindnotary_notary::admission::{Admission, Order, Progress, Request, Runnable, Slot, TICK};
 use blindnotary_session::Cost;
+use blindnotary_trust::NodeId;
 use blindnotary_wire::{HEARTBEAT, Load, Traffic};
 use rand::{Rng, RngExt};
 
@@ -159,7 +160,8 @@ impl Notary {
     /// Tells the leader of its tenants, if it is crowded.
     pub fn share_demand(&mut self, division: &mut Division, now: Duration) {
         if let Some(report) = self.ledger(now).take_demand() {
-            self.admission.set_heavy(division.note(now, &report));
+            let id = NodeId::from_bytes((self.id as u64).to_be_bytes());
+            self.admission.set_heavy(division.note(now, id, &report));
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Visit {
     pub lost_at: Option<Duration>,
     /// How often it was turned away.
     pub refusals: u32,
+    /// The longest that one of its hellos waited in a line, only to be turned away.
+    pub in_vain: Duration,
     /// How many notaries' greetings it got, each of which cost a TLS handshake.
     pub greetings: u32,
 }
@@ -48,6 +50,7 @@ impl Visit {
             near: false,
             lost_at: None,
             refusals: 0,
+            in_vain: Duration::ZERO,
             greetings: 0,
         }
     }
@@ -194,6 +197,8 @@ impl fmt::Display for Report {
             writeln!(f, "next 30 s    {}", self.of(|visit| visit.came_in(at..at + 30)))?;
         }
         writeln!(f, "all          {}", self.of(|_| true))?;
+        let [over_two, over_four] = [2, 4].map(|s| self.of(|it| it.in_vain > Duration::from_secs(s)).count);
+        writeln!(f, "{over_two} were turned away after over 2 s in a line, and {over_four} after over 4 s")?;
         writeln!(f, "The same proofs, oldest first, have a p99 of {:.2} s", self.p99_in_order(|_| true))
     }
 }

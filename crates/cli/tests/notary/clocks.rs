@@ -515,6 +515,37 @@ async fn publish(stage: &Stage) -> Trust {
     Trust::from_json(&std::fs::read_to_string(stage.cluster.path("trust.json")).unwrap()).unwrap()
 }
 
+/// The borrower answers heartbeats, so no deadline would end its session for minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_drain_waits_for_a_session_that_outlasts_an_outage_and_for_none_that_a_restore_has_doomed() {
+    for is_restored in [true, false] {
+        let mut stage = Stage::new(1, &[]);
+        for name in REPLICAS {
+            stage.until_ready(name).await;
+        }
+        let mut borrower = Borrower::admit(&stage).await;
+        let fetched = borrower.fetch(&stage).await;
+        let link = borrower.link.clone();
+        let ending = tokio::spawn(async move { link.watch().await });
+        stage.cluster.terminate(NOTARY).unwrap();
+        REPLICAS.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+        until("the notary misses the log", async || borrower.link.traffic().lacks_log).await;
+        if is_restored {
+            block_in_place(|| restore_the_log(&mut stage));
+            let fault = timeout(PATIENCE, ending).await.expect("the session goes on").unwrap();
+            assert_eq!(fault, Fault::Aborted(Abort::LogUnavailable(Phase::Response)));
+        } else {
+            REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+            until("the notary has the log", async || !borrower.link.traffic().lacks_log).await;
+            ending.abort();
+            _ = ending.await;
+            borrower.finish(fetched).await.verify(&stage.trust).unwrap();
+        }
+        drop(borrower);
+        stage.cluster.wait_for_exit(NOTARY).unwrap();
+    }
+}
+
 /// Starts every replica's own process on the first one's folder.
 fn restore_the_log(stage: &mut Stage) {
     let backup = stage.cluster.path("backup");

@@ -1,6 +1,7 @@
 //! Finding a failed borrower in the nodes' log lines.
 
 use std::collections::HashSet;
+use std::time::Instant;
 
 use blindnotary_client::{AttemptId, Request};
 use futures::{SinkExt, StreamExt};
@@ -74,4 +75,35 @@ async fn a_relay_logs_a_tag_with_the_connections_end_and_none_of_a_borrowers_tex
     let log = stage.log_of(RELAY);
     assert_eq!(log.matches("\"tag\"").count(), 3);
     assert!(["planted", harbor::HOST, ticket].iter().all(|text| !log.contains(text)), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_tickets_failures_fill_no_relays_log_and_hide_no_line_of_another_kind() {
+    const RATION: usize = 6000;
+    let began = Instant::now();
+    let stage = Stage::with_relays(1, &[], 1);
+    stage.until_ready(RELAY).await;
+    let relay = stage.cluster.node(RELAY).addr;
+    let open = async |host: &str, attempt: &AttemptId| {
+        let socket = TcpStream::connect(relay).await.unwrap();
+        let (mut browser, _) = client_async(format!("ws://{relay}/"), socket).await.unwrap();
+        let (ticket, port, tag) = (&stage.config.ticket, stage.bank.addr().port(), attempt.tag().to_string());
+        let open = json!({"version": 1, "ticket": ticket, "host": host, "port": port, "tag": tag});
+        browser.send(Message::text(open.to_string())).await.unwrap();
+        browser.next().await.unwrap().unwrap();
+        browser
+    };
+    let [flood, honest] = [(); 2].map(|()| AttemptId::random());
+    for _ in 0..RATION + 200 {
+        // A reset leaves no port in use.
+        open("other.test", &flood).await.get_ref().set_zero_linger().unwrap();
+    }
+    let is_logged = async || {
+        _ = open(harbor::HOST, &honest).await.close(None).await;
+        stage.log_of(RELAY).contains("\"done\"")
+    };
+    until("the honest connection's line", is_logged).await;
+    let (lines, minutes) =
+        (stage.log_of(RELAY).matches("not_allowed").count(), began.elapsed().as_secs() / 60);
+    assert!((1..=RATION * (1 + minutes as usize)).contains(&lines), "{lines} lines");
 }

@@ -64,6 +64,9 @@ const TRUSTED_HINT: Duration = Duration::from_secs(2);
 /// After so many refusals, listed notaries that haven't refused are asked first, whatever the others have said of them.
 /// In a real flood that sends a borrower far in vain, so it comes late.
 const SECOND_OPINION: u32 = 16;
+/// That happens too once so many refusals have come from notaries that had refused before, as when a few take turns, or
+/// once half of the borrower's patience is gone.
+const REPEATS: u32 = 2;
 /// Once so many of a region's notaries have said that they admit nobody, it has probably lost the log, whatever was said before.
 const CUT_OFF: usize = 2;
 /// Once so many of a region's addresses have failed, and so many more for each that has answered, the rest are probably dead too.
@@ -147,6 +150,11 @@ struct Wait {
     last_refuser: Option<(String, bool)>,
     /// The sum of the hints of the notaries that had no room.
     for_room: Duration,
+    /// Their names, and how often one of them has refused again.
+    refusers: Vec<Option<String>>,
+    repeats: u32,
+    /// Whether a search has used up half of its patience.
+    is_late: bool,
 }
 
 #[derive(Default)]
@@ -374,6 +382,12 @@ impl Chooser {
         // One that is closed says nothing about its neighbours' room.
         if !closed {
             self.wait.for_room = (self.wait.for_room + hint).min(MAX_WAIT_FOR_ROOM);
+            let name = self.node(address).and_then(|node| node.name.clone());
+            if self.wait.refusers.contains(&name) {
+                self.wait.repeats += 1;
+            } else {
+                self.wait.refusers.push(name);
+            }
         }
         self.wait.refusals += 1;
         let is_repeat = self.wait.last_refuser.as_ref().is_some_and(|(last, _)| last == address);
@@ -594,7 +608,8 @@ impl Chooser {
     /// that lead to itself or to an accomplice, so in the end only the borrower's own list will do.
     fn is_passed_over(&self, node: &Node) -> bool {
         let Some((last, must_change)) = &self.wait.last_refuser else { return false };
-        let wants_opinion = self.wait.refusals >= SECOND_OPINION;
+        let Wait { refusals, repeats, is_late, .. } = self.wait;
+        let wants_opinion = refusals >= SECOND_OPINION || repeats >= REPEATS || is_late;
         (*must_change && *last == node.address) || (wants_opinion && (node.has_refused || !node.listed))
     }
 

@@ -128,6 +128,8 @@ impl Search {
 
     /// What to do now.
     pub fn next(&mut self, chooser: &mut Chooser, now: Duration) -> Step {
+        chooser.wait.is_late |= self.purpose == Purpose::Session
+            && self.refused_since.is_some_and(|since| now - since >= self.patience / 2);
         if self.round.planned.is_empty() {
             let prospects = chooser.prospects(self.purpose);
             let is_new = self.round.dials.is_empty();

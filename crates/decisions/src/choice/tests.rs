@@ -528,7 +528,7 @@ fn notaries_that_take_turns_to_refuse_and_name_aliases_keep_no_borrower() {
         nodes.extend(aliases);
         nodes.iter_mut().filter(|node| node.region == "r0").for_each(|node| node.reply.others = lies.clone());
         let (node, hellos) = borrower.ask(&nodes, |node, _| node.region == "r1");
-        assert!(node.is_some() && hellos <= SECOND_OPINION + 2, "{hellos}");
+        assert!(node.is_some() && hellos <= 6, "{hellos}");
     }
 }
 
@@ -600,14 +600,44 @@ fn known_issue_a_notary_can_make_a_borrower_dial_any_public_address() {
 }
 
 #[test]
-#[should_panic(expected = "two liars kept the borrower")]
-fn known_issue_two_notaries_that_take_turns_keep_a_borrower_for_many_refusals() {
+fn two_notaries_that_take_turns_keep_a_borrower_for_two_refusals_each() {
     let mut nodes = fleet(2, &[80, 300]);
     let lies = Vec::from_iter(nodes[2..].iter().map(|node| peer(node, 60_000)));
     nodes[..2].iter_mut().for_each(|node| node.reply.others = lies.clone());
     let (node, hellos) = Borrower::cold(&nodes, true, 0).ask(&nodes, |node, _| node.region == "r1");
     assert!(node.is_some());
     assert!(hellos <= 5, "two liars kept the borrower for {hellos} hellos");
+}
+
+/// When a borrower is admitted in the far region, if ever. Two near notaries refuse with this hint, and call the others full.
+fn admitted_beside_two_liars(hint_ms: u32) -> Option<Duration> {
+    let mut nodes = fleet(2, &[80, 300]);
+    let lies = Vec::from_iter(nodes[2..].iter().map(|node| peer(node, 60_000)));
+    nodes[..2].iter_mut().for_each(|node| node.reply.others = lies.clone());
+    let (mut borrower, mut search) = (Borrower::cold(&nodes, true, 0), Search::new(Session, PATIENCE));
+    while let Ok(node) = borrower.run(&mut search, &nodes) {
+        if node.region == "r1" {
+            return Some(borrower.now);
+        }
+        let hint = borrower.refuse(node, Reason::Busy, hint_ms);
+        search.refused(&borrower.chooser, hint, borrower.now);
+    }
+    None
+}
+
+#[test]
+fn two_notaries_hints_of_any_length_make_no_borrower_give_up() {
+    for hint_ms in (100..20_000).step_by(300).chain([45_000, u32::MAX]) {
+        assert!(admitted_beside_two_liars(hint_ms).is_some(), "{hint_ms}");
+    }
+}
+
+/// Asking a third would cost a real flood another TLS handshake for each borrower.
+#[test]
+#[should_panic(expected = "the borrower waited out their hint")]
+fn known_issue_two_notaries_that_agree_on_a_long_hint_delay_a_borrower() {
+    let admitted = admitted_beside_two_liars(45_000).unwrap();
+    assert!(admitted < 10_000 * MS, "the borrower waited out their hint");
 }
 
 #[test]

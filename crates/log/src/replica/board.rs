@@ -144,9 +144,9 @@ impl Board {
     }
 
     /// Notes who has come to a crowded notary, and returns the tenants that are over their share.
-    pub fn divide(&mut self, report: &[(TenantTag, Demand)]) -> Arc<[TenantTag]> {
+    pub fn divide(&mut self, notary: NodeId, report: &[(TenantTag, Demand)]) -> Arc<[TenantTag]> {
         let (division, began) = self.division.get_or_insert_with(|| (Division::default(), Instant::now()));
-        division.note(began.elapsed(), report)
+        division.note(began.elapsed(), notary, report)
     }
 
     /// Notes a notary's mark, and returns the latest of its life.

@@ -189,12 +189,15 @@ async fn notaries_are_sampled_while_they_report() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_notary_hears_of_a_tenant_that_floods_another_and_a_relay_has_no_say() {
+async fn a_notary_hears_of_a_tenant_that_floods_two_others_and_a_relay_has_no_say() {
     let cluster = Cluster::start(1).await;
-    let [(_, flooded), (_, other)] = ["flooded", "other"].map(|name| cluster.node(name, Role::Notary));
+    let [(_, first), (_, second), (_, other)] =
+        ["first", "second", "other"].map(|name| cluster.node(name, Role::Notary));
     let report = |tenant, came| vec![(tenant, blindnotary_log_client::Demand { came, served: 100 })];
-    until("the second notary knows the heavy tenant", async || {
-        flooded.report_demand(report(7, 900), deadline()).await.unwrap();
+    until("the third notary knows the heavy tenant", async || {
+        for flooded in [&first, &second] {
+            flooded.report_demand(report(7, 900), deadline()).await.unwrap();
+        }
         (*other.report_demand(report(8, 100), deadline()).await.unwrap() == [7]).then_some(())
     })
     .await;

@@ -15,6 +15,10 @@ use super::{Owner, Slot};
 /// The bytes by which a heavy tenant's turns are put back. Another's can get further ahead than that, so a tenant that a
 /// false report has made heavy still gets its share.
 const PENALTY: u64 = CREDIT / 2;
+/// How long a hello can be pushed out of its line by an older borrower. After that the newcomer is refused, and at once.
+pub(super) const UNSURE_FOR: Duration = Duration::from_secs(2);
+/// The stay after which older borrowers no longer pass a hello. It is then served before it would have to be refused.
+const OVERDUE: Duration = Duration::from_secs(5);
 
 /// A hello's place in line: the millisecond at which its borrower first came to any notary, and then its number here.
 pub(super) type Rank = (i64, Slot);
@@ -70,10 +74,14 @@ pub(super) struct Queue {
     charges: BTreeMap<(Duration, Slot), Waiter>,
     charged: Shares<Source>,
     bytes: u64,
+    now: Duration,
+    /// Whether a hello waits for memory. None is overdue then, or short ones would keep passing a long one.
+    is_short_of_memory: bool,
 }
 
 impl Queue {
-    pub fn advance(&mut self, now: Duration) {
+    pub fn advance(&mut self, now: Duration, is_short_of_memory: bool) {
+        (self.now, self.is_short_of_memory) = (now, is_short_of_memory);
         while let Some(charge) = self.charges.first_entry().filter(|charge| charge.key().0 <= now) {
             charge.remove().sources().for_each(|source| self.charged.remove(&source, 1));
         }
@@ -122,7 +130,8 @@ impl Queue {
     /// The next hello of each tenant, in the order of their turns. It is the oldest from the sources that have the fewest
     /// sessions, so a flood by one address or ticket doesn't hold up the rest of its tenant. A session counts until its
     /// work has drained, and against its address for as long as it is `running`. Only hellos that `may_start` count,
-    /// and only if the link `has_room` for their tenant. Those that came after `passing_ms` have no turn yet, and follow by age.
+    /// and only if the link `has_room` for their tenant. Those that came after `passing_ms` have no turn yet, and follow by age,
+    /// unless their tenant is small. One that is [`OVERDUE`] goes first in its line, and its turn is [aged](Tenants::aged).
     pub fn heads(
         &self,
         tenants: &Tenants,
@@ -140,16 +149,20 @@ impl Queue {
                 })
                 .sum::<u64>()
         };
+        let is_overdue = |it: &Waiter| !self.is_short_of_memory && it.came + OVERDUE <= self.now;
         let head = |line: &Line| {
             let ready = line.iter().filter(|(rank, _)| may_start(**rank));
-            let (_, rank) = ready.map(|(rank, waiter)| (sessions(waiter), *rank)).min()?;
-            let turn = if rank.0 <= passing_ms { line[&rank].turn(tenants, heavy, rank) } else { u64::MAX };
-            Some((turn, rank))
+            let (&rank, waiter) = ready.min_by_key(|&(rank, it)| {
+                (sessions(it), if is_overdue(it) { it.came } else { Duration::MAX }, *rank)
+            })?;
+            let has_turn = rank.0 <= passing_ms || tenants.is_small(&waiter.owner.tenant);
+            let turn = if has_turn { waiter.turn(tenants, heavy, rank) } else { u64::MAX };
+            Some((if is_overdue(waiter) { tenants.aged(turn) } else { turn }, !is_overdue(waiter), rank))
         };
         let lines = self.lines.iter().filter(|(tenant, _)| has_room(tenant));
         let mut heads = Vec::from_iter(lines.filter_map(|(_, line)| head(line)));
         heads.sort_unstable();
-        heads.into_iter().map(|(_, rank)| rank).collect()
+        heads.into_iter().map(|(.., rank)| rank).collect()
     }
 
     /// Takes out a hello whose session starts, and whose work will have `drained` at a time.
@@ -160,16 +173,19 @@ impl Queue {
     }
 
     /// The hello to turn away, unless only one waits. It is in the line whose last turn is furthest off, and is the youngest
-    /// there of the sources with the most.
+    /// there of the sources with the most. One that has stayed beyond [`UNSURE_FOR`] comes after the rest of its line, and
+    /// its turn is [aged](Tenants::aged).
     pub fn last(&self, tenants: &Tenants, heavy: &Heavy) -> Option<(Rank, &Waiter)> {
+        let is_unsure = |it: &Waiter| self.now < it.came + UNSURE_FOR;
         let last_turn = |line: &&Line| {
-            let (&rank, waiter) = line.last_key_value()?;
+            let (&rank, waiter) = line.iter().max_by_key(|&(rank, it)| (is_unsure(it), *rank))?;
             let bytes_before: u64 = line.range(..rank).map(|(_, waiter)| waiter.bytes).sum();
-            Some((waiter.turn(tenants, heavy, rank) + bytes_before, rank))
+            let turn = waiter.turn(tenants, heavy, rank) + bytes_before;
+            Some((if is_unsure(waiter) { turn } else { tenants.aged(turn) }, is_unsure(waiter), rank))
         };
         let line = self.lines.values().max_by_key(last_turn).filter(|_| self.len() > 1)?;
         let (rank, waiter) =
-            line.iter().max_by_key(|(rank, waiter)| (waiter.others(&self.sources), **rank))?;
+            line.iter().max_by_key(|&(rank, it)| (it.others(&self.sources), is_unsure(it), *rank))?;
         Some((*rank, waiter))
     }
 

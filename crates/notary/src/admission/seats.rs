@@ -122,7 +122,8 @@ impl Seats {
         self.reserved.take_if(|(reserved, _)| *reserved <= memory);
     }
 
-    fn reserved(&self, now: Duration) -> Option<usize> {
+    /// The memory that a hello waits for, if any does.
+    pub fn reserved(&self, now: Duration) -> Option<usize> {
         self.reserved.filter(|(_, until)| now < *until).map(|(memory, _)| memory)
     }
 

@@ -59,6 +59,12 @@ impl<K: Eq + Hash> Shares<K> {
         self.held(key) as f64 / self.held.values().copied().max().unwrap_or(1) as f64
     }
 
+    /// What all hold who hold no more than `key`, as a part of everything held.
+    pub fn of_no_larger(&self, key: &K) -> f64 {
+        let own = self.held(key);
+        self.held.values().filter(|&&other| other <= own).sum::<u64>() as f64 / self.total.max(1) as f64
+    }
+
     /// What `key` holds, as a part of everything held.
     pub fn of_total(&self, key: &K) -> f64 {
         self.held(key) as f64 / self.total.max(1) as f64

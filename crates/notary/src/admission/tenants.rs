@@ -4,7 +4,7 @@
 //! and the earliest turn goes first. A tenant that asks for less than its share falls behind the others, by at most
 //! [`CREDIT`], and so passes them. All this outlasts the tenant's line, which is usually empty if tenants are many.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,10 +15,15 @@ use super::shares::Shares;
 
 /// How far one tenant's turn can be behind another's: the bytes of about two dozen sessions.
 pub(super) const CREDIT: u64 = 256 << 20;
+/// The most bytes by which a long wait brings a turn forward: those of about four sessions.
+const SENIORITY: u64 = 40 << 20;
 /// The bytes by which the earliest turn moves on in a second at least, so that tenants who have left are forgotten.
 const FADING: u64 = 128 << 10;
 /// How quickly the measure of a full share follows the sessions that start.
 const LEARNING_RATE: f64 = 0.05;
+/// How many of the latest sessions show which tenants are small, and the most of them that those have had together.
+const REMEMBERED: usize = 128;
+const SMALL: f64 = 0.25;
 
 #[derive(Default)]
 struct Account {
@@ -55,6 +60,9 @@ pub(super) struct Tenants {
     /// The refused borrowers, by when they are due back, and how many each tenant has.
     due: BTreeMap<(Duration, Slot), Arc<str>>,
     expected: Shares<Arc<str>>,
+    /// The tenants of the latest sessions, oldest first, and how many each has.
+    latest: VecDeque<Arc<str>>,
+    lately: Shares<Arc<str>>,
     now: Duration,
 }
 
@@ -88,8 +96,27 @@ impl Tenants {
         })
     }
 
+    /// What a turn comes to for a hello that has waited here for long. It is ahead of every heavy tenant's, and still
+    /// behind that of a tenant that has had much less.
+    pub fn aged(&self, turn: u64) -> u64 {
+        let lead = (turn - self.earliest).min(CREDIT);
+        self.earliest + lead - SENIORITY.min(lead / 2)
+    }
+
+    /// Whether a tenant is among the smallest, who have together had so few sessions that others hardly notice when they pass.
+    pub fn is_small(&self, tenant: &Arc<str>) -> bool {
+        self.lately.of_no_larger(tenant) <= SMALL
+    }
+
     /// Notes a session that starts.
     pub fn serve(&mut self, tenant: &Arc<str>, bytes: u64) {
+        self.latest.push_back(tenant.clone());
+        self.lately.add(tenant.clone(), 1);
+        if self.latest.len() > REMEMBERED
+            && let Some(oldest) = self.latest.pop_front()
+        {
+            self.lately.remove(&oldest, 1);
+        }
         let account = self.accounts.entry(tenant.clone()).or_default();
         account.turn = account.turn.max(self.earliest) + bytes;
         account.pass(account.passed + bytes);

@@ -22,7 +22,8 @@ pub fn owner(tenant: &str, address: u32) -> Owner {
 }
 
 pub fn request(owner: Owner, waited_s: u64) -> Request {
-    Request { owner, ticket: None, cost: cost(2048), priority: USUAL, waited: Duration::from_secs(waited_s) }
+    let (waited, round_trip) = (Duration::from_secs(waited_s), Duration::ZERO);
+    Request { owner, ticket: None, cost: cost(2048), priority: USUAL, waited, round_trip }
 }
 
 impl Admission {
@@ -33,7 +34,7 @@ impl Admission {
         cost: Cost,
         priority: Priority,
     ) -> Result<Slot, Option<Reason>> {
-        let slot = self.ask(Request { owner, ticket: None, cost, priority, waited: Duration::ZERO });
+        let slot = self.ask(Request { cost, priority, ..request(owner, 0) });
         match self.orders.pop_if(|(other, _)| *other == slot) {
             Some((_, Order::Refuse(full))) => Err(Some(full.reason)),
             Some(_) => Ok(slot),
@@ -330,13 +331,51 @@ fn a_tenant_that_has_had_little_passes_those_that_have_had_much_though_their_lin
 fn a_short_wait_is_shared_only_while_the_log_has_seen_no_flood() {
     let passes = |words: &[&[TenantTag]], waited_s| {
         let mut ledger = busy();
+        for _ in 0..ledger.sessions() * 2 / 3 {
+            ledger.ask(request(owner("second", 2), 0));
+            starts(&mut ledger);
+        }
         words.iter().for_each(|heavy| ledger.set_heavy((*heavy).into()));
         ledger.ask(request(owner("first", 1), 9));
-        let small = ledger.ask(request(owner("small", 2), waited_s));
-        starts(&mut ledger)[0] == small
+        let second = ledger.ask(request(owner("second", 2), waited_s));
+        starts(&mut ledger)[0] == second
     };
     assert!(!passes(&[&[]], 0) && passes(&[&[]], 4));
     assert!(passes(&[], 0) && passes(&[&[tag("other")]], 0) && passes(&[&[tag("other")], &[]], 0));
+}
+
+#[test]
+fn a_small_tenant_shares_no_wait() {
+    let mut ledger = busy();
+    ledger.set_heavy(Arc::default());
+    ledger.ask(request(owner("first", 1), 9));
+    let small = ledger.ask(request(owner("small", 2), 0));
+    assert_eq!(starts(&mut ledger)[0], small);
+}
+
+/// Older borrowers come a little faster than they are served, so they fill the line ahead of a newcomer only slowly.
+#[test]
+fn a_hello_that_has_waited_long_is_served_however_many_older_ones_follow() {
+    for ticks_apart in [1, 2, 3, 4] {
+        let mut ledger = busy();
+        let (mut came, mut refused) = (HashMap::new(), 0);
+        for tick in 1..3000 {
+            ledger.advance(tick * TICK, Runnable::default());
+            for (is_due, waited_s) in [(tick % ticks_apart == 0, 30), (tick % 50 == 1, 0)] {
+                let slot =
+                    is_due.then(|| ledger.ask(request(owner("a", tick + waited_s as u32 * 1000), waited_s)));
+                came.extend(slot.map(|slot| (slot, ledger.now)));
+            }
+            ledger.serve();
+            for (slot, order) in ledger.take_orders() {
+                let stay = ledger.now - came[&slot];
+                assert!(order == Order::Start || stay <= queue::UNSURE_FOR, "refused after {stay:?}");
+                refused += u32::from(order != Order::Start);
+            }
+            (ledger.hellos.saturating_sub(500)..=ledger.hellos).for_each(|slot| deliver(&mut ledger, slot));
+        }
+        assert!(refused > 0 || ticks_apart > 2);
+    }
 }
 
 #[test]
@@ -363,6 +402,16 @@ fn the_front_of_a_line_is_its_first_borrower_who_is_still_to_be_served() {
     assert_eq!(front(&ledger), [20, 0]);
     ledger.advance(Duration::from_secs(71), Runnable::default());
     assert_eq!(front(&ledger), [0, 0]);
+}
+
+#[test]
+fn a_far_borrower_passes_only_those_who_came_up_to_two_seconds_before() {
+    let mut ledger = busy();
+    let [old, recent, near, far] = [(3, 0), (1, 0), (0, 70), (0, 9000)].map(|(waited_s, ms)| {
+        let owner = owner("a", 1 + waited_s as u32 + ms as u32);
+        ledger.ask(Request { round_trip: Duration::from_millis(ms), ..request(owner, waited_s) })
+    });
+    assert_eq!(starts(&mut ledger), [old, far, recent, near]);
 }
 
 #[test]

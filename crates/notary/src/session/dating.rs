@@ -59,11 +59,19 @@ impl Dating {
         read(self.id, self.began)
     }
 
+    /// Whether the log has gone on after a loss since the session's admission, and so will never take its entries.
+    pub fn is_doomed(&self) -> bool {
+        let loss_ms = self.losses.0.last_ms();
+        // One that lies ahead of log time is from before a reset, though this notary may only now have heard of it.
+        let is_past = |log_ms| loss_ms <= log_ms + ID_LEAD.as_millis() as u64;
+        loss_ms != self.losses.1 && self.id.time_ms() < loss_ms && self.log.now_ms().is_some_and(is_past)
+    }
+
     /// Whether the log would by now refuse the entries of a session that began its request, though its id was confirmed.
     pub fn has_lapsed(&self) -> bool {
-        let (id_ms, loss_ms) = (self.id.time_ms(), self.losses.0.last_ms());
+        let id_ms = self.id.time_ms();
         let [lead_ms, left_ms] = [ID_LEAD, ID_LIFETIME - TO_FINISH].map(|it| it.as_millis() as u64);
-        (loss_ms != self.losses.1 && id_ms < loss_ms)
+        self.is_doomed()
             || self.log.now_ms().is_some_and(|log_ms| id_ms > log_ms + lead_ms || id_ms + left_ms < log_ms)
     }
 

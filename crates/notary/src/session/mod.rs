@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use blindnotary_log_client::{LogClient, LogError};
+use blindnotary_net::{Ration, Subject};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, Place, SessionId};
 use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Tag, Traffic};
@@ -65,6 +66,7 @@ pub(crate) struct Services {
     pub compute: Arc<Compute>,
     pub room: Room,
     pub metrics: Arc<Metrics>,
+    pub lines: Ration,
     pub draining: CancellationToken,
 }
 
@@ -139,12 +141,16 @@ impl Session {
             Err(End::Aborted(why)) => {
                 self.link.abort(why);
                 self.services.metrics.aborted("notary", why.label(), phase);
-                tracing::info!(%session, %tag, tenant, phase, reason = why.label(), "aborted");
+                if self.services.lines.allows(Subject::Failure) {
+                    tracing::info!(%session, %tag, tenant, phase, reason = why.label(), "aborted");
+                }
             }
             Err(End::Left(why)) => {
                 let reason = why.map_or(DISCONNECTED, Abort::label);
                 self.services.metrics.aborted("borrower", reason, phase);
-                tracing::info!(%session, %tag, tenant, phase, reason, "the borrower left");
+                if self.services.lines.allows(Subject::Failure) {
+                    tracing::info!(%session, %tag, tenant, phase, reason, "the borrower left");
+                }
                 return;
             }
         }
@@ -320,6 +326,10 @@ impl Session {
                     give_notice(Abort::Deadline(phase))
                 }
                 phase if Instant::now() >= self.deadline => return Err(Abort::Deadline(phase)),
+                // It can get no receipt, and would hold room, or a drain, for as long as its borrower or its server takes.
+                phase @ (Phase::Setup | Phase::Handshake | Phase::Response) if self.dating.is_doomed() => {
+                    return Err(Abort::LogUnavailable(phase));
+                }
                 phase @ (Phase::Setup | Phase::Handshake) if behind => return Err(Abort::TooSlow(phase)),
                 phase @ Phase::Response if pace.is_gone() => return Err(Abort::TooSlow(phase)),
                 // A phone suspends its app while the borrower looks up a code, so a login may be silent.

@@ -5,7 +5,7 @@ mod socket;
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use blindnotary_net::tls::Clients;
 use blindnotary_net::web::{Carrier, Front, HTTP_ALPN, WebSocket};
@@ -73,8 +73,8 @@ pub(crate) async fn farewell(link: &Link) {
 
 /// Who has connected.
 pub(crate) enum Visitor {
-    /// Anonymous, and already greeted.
-    Borrower(Link),
+    /// Anonymous, and already greeted. The end of its handshake took one round trip, of this length.
+    Borrower(Link, Duration),
     /// The holder of a certificate of this fleet, who wants to give a command.
     Node(Box<TlsStream<Carrier>>),
 }
@@ -113,9 +113,10 @@ impl Transport {
             greeted = frames.try_for_each(|frame| tls.writer().write_all(&frame.encode()));
         });
         greeted?;
+        let sent = Instant::now();
         let (link, pump) = Connection::new(Frames::new(handshake.await?, due).compat(), Side::Notary);
         tokio::spawn(pump);
-        Ok(Visitor::Borrower(link))
+        Ok(Visitor::Borrower(link, sent.elapsed()))
     }
 
     /// Reads through any WebSocket, and any TLS around that, to the hello of the fleet's own TLS.

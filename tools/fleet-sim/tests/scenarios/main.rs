@@ -90,6 +90,15 @@ fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
     assert!(small.failed == 0.0 && small.p50 < 2.2 && small.p99 < 6.0, "{report}");
 }
 
+/// With the usual luck, the burst has been served by then.
+#[test]
+#[should_panic(expected = "still waited")]
+fn known_issue_full_links_are_calm_again_by_125_seconds() {
+    let report = run(&format!("{FULL_LINKS} --duration 200s"));
+    assert!(report.of(|visit| visit.came_in(175..200)).p99 < 2.2, "{report}");
+    assert!(report.of(|visit| visit.came_in(125..150)).p99 < 2.2, "borrowers still waited\n{report}");
+}
+
 #[test]
 fn full_links_whose_rate_is_unstated_fail_nobody() {
     let report = run(&format!("{FULL_LINKS} --unstated --duration 70s"));
@@ -151,8 +160,8 @@ fn known_issue_near_capacity_a_lost_notary_costs_over_five_seconds() {
 
 #[test]
 fn near_capacity_a_region_that_is_silent_for_eight_seconds_costs_nobody_over_ten() {
-    // The longest wait is close to that, so one seed alone says little.
-    for seed in 1..=8 {
+    // The longest wait is close to that, so one seed alone says little. In the last, a crowd reaches the farthest region at once.
+    for seed in (1..=8).chain([35]) {
         let report =
             run(&format!("{THREE_REGIONS} --rate 52 --lose b --silent-for 8s --duration 60s --seed {seed}"));
         let all = report.of(|_| true);
@@ -164,11 +173,14 @@ fn near_capacity_a_region_that_is_silent_for_eight_seconds_costs_nobody_over_ten
 #[test]
 #[should_panic(expected = "waited over 10 s")]
 fn known_issue_near_capacity_a_region_that_is_silent_for_eight_seconds_can_cost_over_ten() {
-    // About one seed in nine does this.
-    let report = run(&format!("{THREE_REGIONS} --rate 52 --lose b --silent-for 8s --duration 60s --seed 35"));
-    let all = report.of(|_| true);
-    assert_eq!(all.failed, 0.0, "{report}");
-    assert!(all.longest <= 10.0, "a borrower waited over 10 s\n{report}");
+    // About one seed in eighty does this.
+    for seed in [115, 110] {
+        let report =
+            run(&format!("{THREE_REGIONS} --rate 52 --lose b --silent-for 8s --duration 60s --seed {seed}"));
+        let all = report.of(|_| true);
+        assert_eq!(all.failed, 0.0, "{report}");
+        assert!(all.longest <= 10.0, "a borrower waited over 10 s\n{report}");
+    }
 }
 
 #[test]

@@ -57,6 +57,20 @@ fn tenants_turns_lengthen_the_p99_of_a_mild_overload_by_at_most_a_quarter() {
 }
 
 #[test]
+fn the_smallest_tenants_hardly_notice_a_mild_overload() {
+    for (report, _) in runs(1.1, ONE_SITE, "") {
+        assert!(report.of(|visit| visit.tenant >= 2).p99 <= 5.0, "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "waited over 5 s")]
+fn known_issue_a_tenant_with_a_fifth_of_the_borrowers_shares_a_mild_overload() {
+    let p99 = runs(1.1, ONE_SITE, "").map(|(report, _)| report.of(|visit| visit.tenant == 1).p99);
+    assert!(median(p99) <= 5.0, "they waited over 5 s: {p99:?}");
+}
+
+#[test]
 fn with_one_notary_of_three_lost_borrowers_are_served_nearly_oldest_first() {
     assert_nearly_oldest_first(0.8, "--freeze 1 --duration 75s");
 }
@@ -174,6 +188,26 @@ fn a_tenant_within_its_share_hardly_notices_a_flood_by_a_few_others() {
         let (report, _) = flood(tenants, 3);
         assert!(report.within_share().p99 <= 5.0, "{report}");
     }
+}
+
+/// The part of all borrowers who were turned away after over 4 s in a line.
+fn kept_in_vain(report: &Report) -> f64 {
+    report.of(|visit| visit.in_vain.as_secs_f64() > 4.0).count as f64 / report.of(|_| true).count as f64
+}
+
+#[test]
+fn hardly_anyone_waits_long_in_a_line_only_to_be_turned_away() {
+    for (tenants, power) in [(1, 0), (4, 2)] {
+        let (report, _) = flood(tenants, power);
+        assert!(kept_in_vain(&report) < 0.01, "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "waited in vain")]
+fn known_issue_among_many_tenants_a_hello_can_wait_long_and_lose_to_anothers() {
+    let (report, _) = flood(24, 1);
+    assert!(kept_in_vain(&report) < 0.01, "they waited in vain\n{report}");
 }
 
 /// Each sends a notary about one borrower a minute, and so looks like one that sends three.

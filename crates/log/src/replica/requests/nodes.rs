@@ -72,8 +72,8 @@ impl Desk {
                 Ok(Reply::Sample(self.board.lock().report_in(pool, node, load, sender)?))
             }
             Request::Demand(report) => {
-                self.in_role(caller, &[Role::Notary])?;
-                Ok(Reply::Heavy(self.board.lock().divide(&report)))
+                let node = self.in_role(caller, &[Role::Notary])?;
+                Ok(Reply::Heavy(self.board.lock().divide(node.node_id(), &report)))
             }
             _ => Err(Refusal::NotYours.into()),
         }
