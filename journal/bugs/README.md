@@ -1039,3 +1039,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Two tests failed in one of three runs after the speed work](two-tests-after-the-speed-work.md)
 - [Checks that could not fail, and a test bank that panicked](checks-that-could-not-fail.md)
 - [The strikes missed their steps](strikes-missed-their-steps.md)
+- [A test took a session's connection for the survey's](test-took-a-session-for-the-survey.md)

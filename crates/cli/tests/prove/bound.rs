@@ -285,13 +285,25 @@ async fn a_late_refusal_of_the_survey_does_not_hide_a_session_that_sent_its_requ
         Request::new(&url).unwrap().header("Cookie", &stage.login.cookie).unwrap().secrets(Secrets::Random);
     let bank = stage.bank.addr();
     let meddle = async {
-        let (mut survey, _) = listener.accept().await.unwrap();
+        // The session's connection may open first, but the survey is the first to speak.
+        let (found, survey) = tokio::sync::oneshot::channel();
+        let found = std::sync::Arc::new(std::sync::Mutex::new(Some(found)));
         tokio::spawn(async move {
             while let Ok((mut near, _)) = listener.accept().await {
-                let mut far = TcpStream::connect(bank).await.unwrap();
-                tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+                let found = found.clone();
+                tokio::spawn(async move {
+                    if near.peek(&mut [0]).await.unwrap_or(0) == 0 {
+                        return;
+                    }
+                    if let Some(found) = found.lock().unwrap().take() {
+                        return found.send(near).unwrap();
+                    }
+                    let mut far = TcpStream::connect(bank).await.unwrap();
+                    _ = copy_bidirectional(&mut near, &mut far).await;
+                });
             }
         });
+        let mut survey = survey.await.unwrap();
         until("the release", async || stage.log_of(NOTARY).contains("the borrower left")).await;
         survey.write_all(&HANDSHAKE_FAILURE).await.unwrap();
         survey
