@@ -240,6 +240,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A saved filter hid a debt from a list and its count](a-saved-filter-hid-a-debt.md)
 - [A list was whole though nobody had checked its end](an-unchecked-list-was-whole.md)
 - [Four exemptions let a false claim pass](four-exemptions-let-a-false-claim-pass.md)
+- [A mark that all customers had went unasked](a-mark-that-all-customers-had-went-unasked.md)
 - [Titles got new words as they moved](titles-got-new-words.md)
 - [A draft took headings for rows, and balances for payments](a-draft-guessed-rows-and-payments.md)
 - [A fee that no sample had paid was guessed](an-unseen-fee-was-guessed.md)

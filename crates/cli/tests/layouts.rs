@@ -28,6 +28,16 @@ fn subtle_pages_give_no_false_verdict_and_most_of_their_honest_borrowers_can_pro
     judge_banks(true);
 }
 
+/// This bank's cards have a list of labelled values, in which every customer has "DR" on some card.
+#[test]
+fn a_mark_that_all_customers_have_on_other_rows_is_asked_about() {
+    let (folder, effort) =
+        (tempfile::tempdir().unwrap(), Effort { samples: 10, honest: 10, insertions: 0, subtle: false });
+    let outcome =
+        layouts::run(Path::new(env!("CARGO_BIN_EXE_blindnotary")), 91_128, folder.path(), effort).unwrap();
+    assert!(outcome.false_verdicts.is_empty() && outcome.proved == outcome.honest, "{outcome:#?}");
+}
+
 fn judge_banks(subtle: bool) {
     let share =
         |first: u64| Vec::from_iter((first..BANKS).step_by(THREADS).map(|seed| (seed, run(seed, subtle))));

@@ -16,15 +16,18 @@ use super::{
 use crate::{Beside, Kind, Result, check::unread};
 
 impl Writer<'_, '_, '_> {
-    /// A list without fields. A kind of row that some customer lacks is asked about.
+    /// A list without fields. A kind of row that some customer or the author's own row lacks is asked about.
     pub fn other_rows<'n>(&mut self, kinds: &[Group<'n>], place: &Place<'_, 'n>) -> Result<Forms> {
         let (mut variants, mut options) = (Vec::new(), Vec::new());
         for (number, Group { runs, parts }) in (1..).zip(kinds) {
             let wording = format!("{} {number}", step(&parts[0]));
             let (mut variant, own) = self.branch(runs, &wording, place)?;
             let answer = self.interview.answer_for(&variant)?;
+            // Inside a row, what all customers have somewhere may still be what keeps a row from counting.
             let is_usual =
-                self.customers.iter().all(|&it| runs.iter().any(|run| self.customers[run.page] == it));
+                self.customers.iter().all(|&it| runs.iter().any(|run| self.customers[run.page] == it))
+                    && (place.scope == Scope::Page
+                        || runs.iter().any(|&run| self.is_own(run, &variant, place)));
             let counts = self.settle(&mut variant, (answer, is_usual), &starts(runs), place)?;
             let rows = if place.scope == Scope::Page { runs } else { place.rows };
             let own = Place { rows, shown: if is_usual { place.shown } else { own.shown }, ..own };
