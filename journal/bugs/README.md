@@ -31,7 +31,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
-| `log recover` now works in batches, but its target of 1,000 proofs a second across regions hasn't been measured on a release build. No test | Give it only the proofs from around the loss | [More](slow-signer-stopped-recover.md) |
+| `log recover` took 385 sessions a second across regions on a busy machine, where its target is 1,000. No test | Give it only the proofs from around the loss | [More](slow-signer-stopped-recover.md) |
 | If most replicas' disks take over 100 ms to sync, losing the leader can pause the log for more than 2 s, and at 400 ms for 4 to 12 s. At 2 s, proofs fail | Give replicas faster disks | [More](slow-syncs-halt-the-log.md) |
 | While a quorum needs a replica whose syncs take 200 ms, a needless election can take a borrower's wait just past 5 s. No test | Give replicas faster disks | [More](../promises-checked-0.6.0.md#the-failures) |
 | The log stops sooner than risk a loss. A new log needs all its replicas. After a power cut with a dead host, an empty disk or a damaged folder, it waits for that replica | Bring the replica back, or [declare it gone](../../docs/log.md#when-the-log-waits-for-a-seat) | |

@@ -32,6 +32,8 @@ use crate::{
 
 /// The root signs for this long at most before what it has signed is sent, so a run that is cut off loses little.
 const SIGNING: Duration = Duration::from_secs(2);
+/// Each entry of a group puts off the deadline by this much, since the log may have slowed since the last.
+const EACH: Duration = Duration::from_millis(10);
 
 /// A lost entry, and the receipt of the proof that it comes from, if it does.
 type Found<'a> = (LostEntry, Option<&'a Receipt>);
@@ -228,9 +230,11 @@ impl<'a> Intake<'a> {
 
     async fn run(&self, lost: &LostEntry, errand: Errand) -> Result<Outcome, Failure> {
         let held = match errand {
-            Errand::Recover(recovered) => {
-                self.log.recover(&recovered, deadline()).await.map(|(entry, receipt)| (entry, receipt.index))
-            }
+            Errand::Recover(recovered) => self
+                .log
+                .recover(&recovered, deadline() + EACH * self.pace.group as u32)
+                .await
+                .map(|(entry, receipt)| (entry, receipt.index)),
             Errand::Compare(objection) => return Ok(self.compare(lost).await?.unwrap_or(objection)),
             Errand::Done(entry, index) => Ok((entry, index)),
         };
