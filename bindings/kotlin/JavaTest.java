@@ -39,7 +39,10 @@ class JavaTest {
         byte[] proof;
         try (Prover prover = new Prover(settings.build()); Budget budget = Unsigned.budget(0)) {
             Map<String, String> login = Map.of("token", read("ann"));
-            List<String> allow = List.of("harbor.test", "reads");
+            List<String> allow = List.of(
+                "harbor.test",
+                "GET api.harbor.test/v2/me",
+                "GET api.harbor.test/v2/customers/{{customer}}/accounts");
             var picks = Unsigned.picks(Map.of());
             proof = prover.proveTemplate(template, login, "loan 1", picks, allow, none, null, null, none, true).getFile();
             same(Unsigned.sessionsLost(budget), 0L);

@@ -20,7 +20,12 @@ fun main() {
     val ca = read("bank/ca.pem")
     val trust = listOf(read("fleet/trust.json"))
     val template = read("template.json")
-    val allow = listOf("harbor.test", "reads")
+    val allow = listOf(
+        "harbor.test",
+        "GET api.harbor.test/v2/me",
+        "GET api.harbor.test/v2/statement",
+        "GET api.harbor.test/v2/customers/{{customer}}/accounts",
+    )
     val settings = ProverSettings(listOf(read("fleet/client.toml")), ca, listOf(Resolve("*", port, "127.0.0.1")))
 
     Prover(settings).use { prover ->

@@ -29,7 +29,12 @@ def read(name: str) -> str:
 
 PORT = int(os.environ["BANK_PORT"])
 URL = f"https://api.harbor.test:{PORT}/v2/me"
-ALLOW = ["harbor.test", "reads"]
+ALLOW = [
+    "harbor.test",
+    "GET api.harbor.test/v2/me",
+    "GET api.harbor.test/v2/customers/{{customer}}/accounts",
+    "GET api.harbor.test/v2/statement",
+]
 NAME = Disclosure(reveal=["/name"], agree=["layout"])
 REVIEWED: dict[str, Any] = {"allow": ALLOW, "will_review": True}
 TRUST = [read("fleet/trust.json")]

@@ -16,7 +16,7 @@ import { BRANDS, Browser, byName, control, press, see } from "./browser.js";
 import { begin, FLOW, LOAN, Market, request, startRelay } from "./market.js";
 import { ENTRY, servePackage } from "./package-site.js";
 import { peaks } from "./peaks.js";
-import { start, startDemo, stopAll, until, web } from "./stage.js";
+import { approving, start, startDemo, stopAll, until, web } from "./stage.js";
 import { throttled } from "./throttle.js";
 
 const { values: flags } = parseArgs({
@@ -69,7 +69,7 @@ const onPage: Case["time"] = async (browser, template, it) => {
     cacert: demo.read("ca.pem"),
     bind: LOAN,
     login: { vars: { id: LOGIN } },
-    allow: ["harbor.test", "reads"],
+    allow: approving(template),
     willReview: true,
   };
   const prove = async (entry: string, template: string, options: blindnotary.TemplateOptions) => {

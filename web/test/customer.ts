@@ -9,7 +9,7 @@ import { createApp } from "../../examples/ledgerlight/src/app.js";
 import type { Progress } from "../../examples/ledgerlight/src/replies.js";
 import { loadSite, type Site } from "../../examples/ledgerlight/src/settings.js";
 import { Harbor } from "./harbor.js";
-import { type Demo, listen } from "./stage.js";
+import { approving, type Demo, listen } from "./stage.js";
 
 /** A Ledgerlight that has no applications yet. */
 export class Ledgerlight {
@@ -82,7 +82,7 @@ export class Customer {
       cacert: demo.read("ca.pem"),
       resolve: { [`api.harbor.test:${demo.port}`]: "127.0.0.1" },
       bind: reference,
-      allow: ["harbor.test", "reads"],
+      allow: approving(this.at.site.banks[0]!.template),
       login: { vars: { token: (await new Harbor(demo).session(user)).token } },
     });
     return proof;

@@ -26,7 +26,7 @@ import {
   type,
 } from "./browser.js";
 import { Harbor } from "./harbor.js";
-import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
+import { approving, type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
 const LOAN = "loan-1042";
 const SAVINGS = `<!doctype html><html lang="en"><head>{skip}</head><body><header>{skip}</header><main>
@@ -72,7 +72,8 @@ before(async () => {
   const harbor = new Harbor(demo);
   const url = (path: string) => new URL(path, demo.bank).href;
   const common = ["--cacert", "ca.pem", "--bind", LOAN, "--resolve", `harbor.test:${demo.port}:127.0.0.1`];
-  const allow = (flags: string[]) => (flags.includes("--template") ? ["--allow=harbor.test", "--allow=reads"] : []);
+  const allow = (flags: string[]) =>
+    flags[0] === "--template" ? approving(demo.read(flags[1]!)).map((it) => `--allow=${it}`) : [];
   const prove = (name: string, ...flags: string[]) =>
     demo.run("prove", ...flags, ...allow(flags), ...common, "--will-review", "-o", `${name}.proof`);
   account = url("/account");

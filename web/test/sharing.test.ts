@@ -10,7 +10,7 @@ import type { Page } from "puppeteer-core";
 import { Browser } from "./browser.js";
 import { LOAN, Market, NAME } from "./market.js";
 import { ENTRY, servePackage } from "./package-site.js";
-import { startDemo, stopAll } from "./stage.js";
+import { approving, startDemo, stopAll } from "./stage.js";
 
 const LOGIN = "0123456789abcdef0123456789";
 
@@ -72,7 +72,7 @@ test("a dependent request shares the session, after a lookup over an ordinary co
     sum: { type: "amount", like: "1234", show: true },
   };
   const template = market.sign({ link: "customer", requests, fields: declared });
-  const allow = [new URL(site).hostname, "reads"];
+  const allow = approving(template);
   const proof = await proofOf("proveTemplate", template, {
     ...fleet,
     bind: LOAN,

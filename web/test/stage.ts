@@ -95,3 +95,10 @@ export async function until<T>(what: string, look: () => T | Promise<T>) {
   }
   throw new Error(`waited in vain for ${what}${trouble}`);
 }
+
+/** The `allow` of a borrower who has named the host of each of the template's requests, and approved each GET. */
+export function approving(template: string): string[] {
+  const { requests } = JSON.parse(template) as { requests: { url: string }[] };
+  const addresses = requests.map(({ url }) => url.replace(/^https:\/\/([^:/]+)(:\d+)?/, "$1"));
+  return addresses.flatMap((it) => [it.split("/")[0]!, `GET ${it}`]);
+}

@@ -30,7 +30,7 @@ pub struct Choices {
     /// only if they agree. It never lets a secret through.
     pub will_review: bool,
     /// What the borrower permits that is otherwise refused: a host that may get their values, a request by its
-    /// name, as in `POST bank.example/me`, or `reads` for every GET that has no arguments of the template's own.
+    /// name, as in `GET bank.example/me`, or a word such as `repeats`.
     pub allow: Vec<String>,
 }
 

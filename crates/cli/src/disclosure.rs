@@ -46,7 +46,7 @@ pub struct Flags {
     /// If several accounts fit a template, take number N, from 1. FIELD is a field of their rows [default: the first that serves]
     #[arg(long, value_name = "FIELD=N", value_parser = pick)]
     pick: Vec<(String, usize)>,
-    /// Let a template send your values to this host and those under it, or make this request, as in 'POST bank.example/me?all=1'. `reads` allows each GET without arguments of the template's own, and `repeats` lets a POST be sent again [default: ask about requests at a terminal]
+    /// Let a template send your values to this host and those under it, or make this request, as in 'POST bank.example/me?all=1'. `repeats` lets a POST be sent again [default: ask about requests at a terminal]
     #[arg(long, value_name = "HOST or REQUEST")]
     allow: Vec<String>,
     /// Also print each session's id, and all that needs consent in the template's own terms

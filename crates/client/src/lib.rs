@@ -45,9 +45,7 @@ pub use blindnotary_proof::{
     Unfinished, Values, Verified,
 };
 pub use blindnotary_requests::{
-    approval::{
-        Risk, Unapproved, addresses_with_arguments, check_approved, may_act, request_names, unapproved,
-    },
+    approval::{Risk, Unapproved, check_approved, gets, may_act, request_names, unapproved},
     draft::{DraftOptions, Drafted, TokenOptions, draft_template},
     secrets::{LoginPart, login_marks, login_parts},
     sending::{ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, check_sending},

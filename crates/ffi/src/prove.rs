@@ -236,7 +236,7 @@ impl Prover {
     /// Proves what a template asks. `values` fills its holes, and `picks` chooses among the matches of
     /// its `any` fields, from 0. `allow` permits what is otherwise refused: a host that may get the values, and a
     /// request by its name, as in `POST bank.example/me`, or `reads` for each GET without arguments of its own. So it needs at least
-    /// `["bank.example", "reads"]`. `show_credentials`, `agree` and `will_review` are as in a `Disclosure`.
+    /// `["bank.example", "GET bank.example/me"]`. `show_credentials`, `agree` and `will_review` are as in a `Disclosure`.
     /// `budget` is the login's count of lost sessions. `secrets` declares them `random`, so that three sessions
     /// may fail, or `guessable`, so that one may.
     #[uniffi::method(default(picks = None, allow = [], show_credentials = [], budget = None, secrets = None, agree = [], will_review = false))]

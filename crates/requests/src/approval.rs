@@ -1,20 +1,14 @@
 //! Which of a template's requests the borrower must approve by name before a proof sends them.
 //!
-//! That the borrower has made a request is no wish to have it take effect twice, and a bank may act on a GET. So a
-//! word such as [`ALLOW_READS`], which names no request, covers only those whose own text is plain words.
+//! That the borrower has made a request is no wish to have it take effect twice, and a bank may act on a GET. No spelling
+//! tells a GET that acts from one that reads, so each that the borrower hasn't made needs its name.
 
-use std::ops::Range;
-
-use blindnotary_decisions::{Error, Party, login::headers::is_browsers_own};
-use blindnotary_proof::{
-    Choices, Template, Values, shell_word,
-    template::{Input, Place, Request, shape::MAX_PAGES},
-};
-use percent_encoding::percent_decode_str;
+use blindnotary_decisions::{Error, Party};
+use blindnotary_proof::{Choices, Template, Values, shell_word, template::Request};
 
 use crate::sending::{
-    ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, REQUEST_IDS, Rules, Voucher, action_of,
-    continues, dropped_id, is_header, lasting, names_action, names_request, token_requests, url_of,
+    ALLOW_BODIES, ALLOW_RENEWALS, ALLOW_REPEATS, REQUEST_IDS, Rules, Voucher, action_of, continues,
+    dropped_id, is_header, lasting, names_action, names_request, token_requests,
 };
 
 /// A request that awaits the borrower's approval.
@@ -81,7 +75,11 @@ fn refuse(open: Vec<Unapproved>) -> Result<(), Error> {
     if open.is_empty() {
         return Ok(());
     }
-    let listed = Vec::from_iter(open.iter().map(|it| format!("{} ({})", it.name, it.risk.warning())));
+    let describe = |it: &Unapproved| {
+        let headers = String::from_iter(it.headers.iter().map(|line| format!(", with {line:?}")));
+        format!("{}{headers} ({})", it.name, it.risk.warning())
+    };
+    let listed = Vec::from_iter(open.iter().map(describe));
     let flags = Vec::from_iter(open.iter().map(|it| format!("--allow {}", shell_word(&it.name))));
     let problem = format!(
         "nothing was sent, since the template needs your approval to send in your name {}. Don't approve a payment \
@@ -115,7 +113,7 @@ pub fn unapproved(template: &Template, values: &Values, choices: &Choices) -> Ve
             _ => action_of(page) == action_of(request),
         };
         if let Some((_, listed_at)) = settled[request.origin()].filter(|it| covers(it.0)) {
-            if let Some(at) = listed_at.filter(|_| request.method() != "GET") {
+            if let Some(at) = listed_at {
                 open[at].pages.push(fill(request));
                 open[at].pages.dedup();
             }
@@ -128,14 +126,16 @@ pub fn unapproved(template: &Template, values: &Values, choices: &Choices) -> Ve
             None => continue,
             Some(risk) => risk,
         };
+        // One name covers a list's GETs, even if the borrower has made the first of them.
+        let is_later = risk == Risk::Unmade && continues(template, request);
+        let named = if is_later { template.request(request.origin()) } else { request };
         let is_covered = match risk {
-            Risk::Unmade if is_allowed(ALLOW_READS) && !has_own_arguments(&rules, index) => continue,
             Risk::Posts | Risk::Renewed
                 if has_word_on_posts && !needs_name && !may_pay_again(&rules, index) =>
             {
                 continue;
             }
-            Risk::Unmade => is_named(request),
+            Risk::Unmade => is_named(named),
             // Each copy may take effect, so each needs its own approval.
             _ => unspent
                 .iter()
@@ -143,16 +143,13 @@ pub fn unapproved(template: &Template, values: &Values, choices: &Choices) -> Ve
                 .map(|at| unspent.remove(at))
                 .is_some(),
         };
-        settled[request.origin()] = Some((request, (!is_covered).then_some(open.len())));
+        settled[request.origin()] = Some((named, (!is_covered).then_some(open.len())));
         if !is_covered {
-            open.push(entry(request, risk, rules.made(index).next().is_some()));
+            let is_made = rules.made(index).next().is_some();
+            open.push(Unapproved { name: action_of(named), ..entry(request, risk, is_made) });
         }
     }
-    for request in token_requests(template).filter(|it| !is_named(it)) {
-        if !is_allowed(ALLOW_READS) || is_ordering(&request.url(), template) {
-            open.push(entry(request, Risk::Unmade, false));
-        }
-    }
+    open.extend(token_requests(template).filter(|it| !is_named(it)).map(|it| entry(it, Risk::Unmade, false)));
     open
 }
 
@@ -178,22 +175,38 @@ pub fn may_act(request: &Request) -> bool {
     request.method() != "GET" || request.parts().any(|part| names_action(&part, |_| None))
 }
 
-/// Each address that an extension or an app opens or fetches for `template`, and that has arguments of the template's
-/// own. It leaves out what [`may_act`], and a list's later pages if they are like its first.
-pub fn addresses_with_arguments(template: &Template) -> Vec<String> {
-    let visits = template.requests().iter().filter_map(|it| Some(it.visit()?.url.clone()));
-    let pages = template.login().map(str::to_owned).into_iter().chain(visits);
-    let pages = pages.chain(token_requests(template).map(Request::url));
-    let mut urls = Vec::from_iter(pages.filter(|url| is_ordering(url, template)));
-    let nothing = Values::default();
-    let rules = Rules::new(template, &nothing);
-    for (index, request) in template.all_requests().enumerate() {
-        let is_listed =
-            !may_act(request) && !continues(template, request) && has_own_arguments(&rules, index);
-        urls.extend(is_listed.then(|| request.url()));
-    }
-    urls.dedup();
-    urls
+/// Each GET that an extension or an app sends for `template` before its second screen, with `hidden` for each hole. It
+/// leaves out what [`may_act`], and a list's later pages if they only continue its first.
+pub fn gets(template: &Template, hidden: &str) -> Vec<String> {
+    let spell = |request: &Request| {
+        let headers = headers_of(request).into_iter().filter_map(|line| own_text(&line, hidden));
+        let address = request.spelled(|_| hidden).trim_end().to_owned();
+        Vec::from_iter([address].into_iter().chain(headers)).join("\n")
+    };
+    let own = template.all_requests().filter(|it| !may_act(it) && !continues(template, it));
+    let visits = template.requests().iter().filter_map(|it| Some(it.visit()?.url.as_str()));
+    let opened = template.login().into_iter().chain(visits).map(|url| format!("GET {url}"));
+    let mut gets = Vec::from_iter(opened.chain(own.chain(token_requests(template)).map(spell)));
+    gets.dedup();
+    gets
+}
+
+/// What the template itself writes in a header's `line`. A lone hole only puts the browser's value back in its place.
+fn own_text(line: &str, hidden: &str) -> Option<String> {
+    let is_hole = |value: &str| value.starts_with("{{") && value.find("}}") == Some(value.len() - 2);
+    let (name, value) = line.split_once(": ")?;
+    let own = match name {
+        "cookie" => {
+            let is_own = |pair: &&str| !pair.split_once('=').is_some_and(|it| is_hole(it.1));
+            Some(Vec::from_iter(value.split(';').filter(is_own)).join(";")).filter(|it| !it.is_empty())?
+        }
+        _ => (!is_hole(value)).then(|| value.to_owned())?,
+    };
+    let mut pieces = own.trim().split("{{");
+    let first = pieces.next().unwrap_or_default();
+    let rest =
+        String::from_iter(pieces.flat_map(|it| it.split_once("}}").map_or(["{{", it], |it| [hidden, it.1])));
+    Some(format!("{name}: {first}{rest}"))
 }
 
 fn risk_of(rules: &Rules, index: usize) -> Option<Risk> {
@@ -218,189 +231,4 @@ fn may_pay_again(rules: &Rules, index: usize) -> bool {
         REQUEST_IDS.iter().any(|id| seen.header(id).next().is_some()) && dropped_id(request, seen).is_none()
     });
     holes.any(|(name, _)| rules.values.get(name).is_some()) && !(keeps_id && request.renewals().is_empty())
-}
-
-/// Whether the read at `index` has a body or arguments of the template's own, other than a page's number.
-fn has_own_arguments(rules: &Rules, index: usize) -> bool {
-    let (template, request) = (rules.template, rules.template.request(index));
-    let of = |index: usize| arguments(url_of(template.request(index)).target(), template);
-    let mut own = of(index);
-    // What the borrower has sent to that path is their own.
-    let copied = if continues(template, request) { request.origin() } else { index };
-    let is_borrowers_path = rules.matching(copied).next().is_some();
-    for (seen, _) in rules.matching(copied) {
-        let theirs = arguments(target_of(seen.url), template);
-        own.retain(|it| !theirs.contains(it));
-    }
-    let is_counter = |argument: &String| {
-        // A list's step is the template's to choose, so a large number could be an amount.
-        let figure = argument.replace(|it: char| it.is_ascii_alphabetic() || "=_-".contains(it), "");
-        let is_small = figure.parse().is_ok_and(|number: usize| number <= MAX_PAGES);
-        (is_small || (is_borrowers_path && is_number(argument)))
-            && template.pages_of(request.origin()).any(|page| !of(page).contains(argument))
-    };
-    let only_counts = matches!(&own[..], [lone] if is_counter(lone));
-    let has_body = request.has_body() && !request.is_graphql_query();
-    has_body
-        || has_own_header(rules, request)
-        || (!only_counts && may_give_orders(&own, url_of(request).target(), template))
-}
-
-/// Whether the name or the value of a cookie or a header of `request` has more than holes and plain words, and isn't
-/// what browsers write there or what the borrower has sent.
-fn has_own_header(rules: &Rules, request: &Request) -> bool {
-    let template = rules.template;
-    let is_plain = |value: &str| value.split([' ', '=']).all(is_word);
-    let may_be_named = |name: &str, value: &str| !has_digit(name) || is_only_place(template, name, value);
-    let is_own_cookie = |pair: &str| {
-        let (name, value) = pair.trim().split_once('=').unwrap_or(("", pair));
-        let sent = || rules.seen.iter().flat_map(|seen| seen.cookies()).filter(|it| it.0 == name);
-        let is_harmless = is_plain(value) && (may_be_named(name, value) || sent().next().is_some());
-        !is_harmless && !sent().any(|it| it.1 == value)
-    };
-    let is_own = |name: &str, value: &str| {
-        let sent = || rules.seen.iter().flat_map(|seen| seen.header(name));
-        let is_harmless = (is_plain(value) || is_as_browsers_write(template, name, value))
-            && (may_be_named(name, value) || sent().next().is_some());
-        !is_harmless && !sent().any(|it| it == value)
-    };
-    headers_of(request).iter().filter_map(|line| line.split_once(": ")).any(|(name, value)| match name {
-        "cookie" => value.split(';').any(is_own_cookie),
-        _ => is_own(name, value),
-    })
-}
-
-fn has_digit(text: &str) -> bool {
-    text.contains(|it: char| it.is_ascii_digit())
-}
-
-/// Whether `value` has a hole that stands only under `name`, and that no page gives. The borrower then has it under
-/// that name, as with a cookie `TS01a2`.
-fn is_only_place(template: &Template, name: &str, value: &str) -> bool {
-    let Some((hole, _)) = value.split_once("{{").and_then(|it| it.1.split_once("}}")) else { return false };
-    let is_here = |place: &Place| matches!(place, Place::Cookie(it) | Place::Header(it) if it.eq_ignore_ascii_case(name));
-    template.all_requests().all(|request| {
-        request.holes().all(|(it, place)| it != hole || is_here(place))
-            && request.given_holes().all(|it| it != hole)
-    })
-}
-
-/// Whether `value` has no figure but those that browsers write in the header `name`.
-fn is_as_browsers_write(template: &Template, name: &str, value: &str) -> bool {
-    const FIXED: [&str; 10] =
-        ["0", "1", "?0", "?1", "u=0", "u=1", "max-age=0", "charset=utf-8", "v=b3", "es-419"];
-    let is_usual = |part: &str| {
-        let part = part.trim().to_ascii_lowercase();
-        !has_digit(&without_holes(&part))
-            || FIXED.contains(&&*part)
-            || ["q=0.0", "q=0.00"].contains(&&*form_of(&part)) && part.starts_with("q=0.")
-    };
-    match &*name.to_ascii_lowercase() {
-        "user-agent"
-        | "sec-ch-ua"
-        | "sec-ch-ua-full-version"
-        | "sec-ch-ua-full-version-list"
-        | "sec-ch-ua-platform-version" => true,
-        "origin" | "referer" => {
-            let host_of = |url: &str| url.split(['/', '?', '#']).nth(2).map(str::to_owned);
-            let urls =
-                template.requests().iter().map(Request::url).chain(template.login().map(str::to_owned));
-            let is_known =
-                |host: String| is_word(&host) || urls.flat_map(|it| host_of(&it)).any(|it| it == host);
-            host_of(value).is_some_and(is_known) && !value.contains('#') && !is_ordering(value, template)
-        }
-        _ => is_browsers_own(name, value.as_bytes()) && value.split([',', ';']).all(is_usual),
-    }
-}
-
-/// Whether the `own` arguments of `target` say more than a path could, as a lone word such as `view=all` doesn't.
-fn may_give_orders(own: &[String], target: &str, template: &Template) -> bool {
-    // Beside a word that may be a payee, a hole or a date may be read as the amount.
-    let query = target.split_once('?').map_or("", |it| it.1);
-    let has_figure =
-        query.contains("{{") || target.split(['/', '?', '&', ';']).any(|it| is_date(value_of(it), template));
-    match own {
-        [] => false,
-        [lone] => has_figure || !lone.chars().all(|it| it.is_ascii_alphabetic() || "=_-".contains(it)),
-        _ => true,
-    }
-}
-
-/// Whether the address of a page that is opened, or read for a token, [`may_give_orders`].
-fn is_ordering(url: &str, template: &Template) -> bool {
-    may_give_orders(&arguments(target_of(url), template), target_of(url), template)
-}
-
-/// The segments and pairs of `target` that aren't known to say only what is to be read. That is known of a segment that
-/// is a word, a date or an API's version, and of a pair that gives a word the value of a hole or a date.
-pub(crate) fn arguments(target: &str, template: &Template) -> Vec<String> {
-    let (path, query) = target.split_once('?').unwrap_or((target, ""));
-    let is_filled = |pair: &str| {
-        let (key, value) = pair.split_once('=').unwrap_or(("", pair));
-        // Frameworks group their keys, as in `filter[since]`.
-        let key = percent_decode_str(key).decode_utf8_lossy();
-        let is_hole = value.starts_with("{{") && value.find("}}") == Some(value.len() - 2);
-        key.split(['[', ']', '$']).all(is_word) && (is_hole || is_date(value, template))
-    };
-    let is_version = |segment: &str| ["v0", "v0.0"].contains(&&*form_of(segment).to_ascii_lowercase());
-    let mut in_path = Vec::from_iter(path.split(['/', ';']).filter(|it| !it.is_empty()));
-    // An API has one version, which stands before what is read.
-    if let Some(at) = in_path.iter().position(|it| is_version(it)).filter(|at| at + 1 < in_path.len()) {
-        in_path.remove(at);
-    }
-    let in_path = in_path.into_iter().filter(|it| !is_word(it));
-    let all = in_path.chain(query.split(['&', ';']));
-    all.filter(|it| !it.is_empty() && !is_filled(it)).map(str::to_owned).collect()
-}
-
-/// Whether `text` has only letters, holes and the marks that join words, and so no figure of the template's.
-fn is_word(text: &str) -> bool {
-    without_holes(text).chars().all(|it| it.is_ascii_alphabetic() || "-_.".contains(it))
-}
-
-fn without_holes(text: &str) -> String {
-    let mut parts = text.split("{{");
-    parts.next().into_iter().chain(parts.map(|it| it.split_once("}}").map_or(it, |it| it.1))).collect()
-}
-
-/// The path and the query of a whole `url`.
-fn target_of(url: &str) -> &str {
-    let after_host = url.split_once("://").and_then(|(_, rest)| Some(&rest[rest.find(['/', '?'])?..]));
-    after_host.and_then(|it| it.split('#').next()).unwrap_or_default()
-}
-
-fn value_of(argument: &str) -> &str {
-    argument.split_once('=').map_or(argument, |it| it.1)
-}
-
-pub(crate) fn is_number(argument: &str) -> bool {
-    let value = value_of(argument);
-    value.starts_with(|it: char| it.is_ascii_digit()) && !value.contains(char::is_alphabetic)
-}
-
-/// Whether all of `value` is a day of the calendar or of an input, perhaps with a time.
-fn is_date(value: &str, template: &Template) -> bool {
-    let is_in = |at: Range<usize>, range: Range<u16>| {
-        value.get(at).and_then(|it| it.parse().ok()).is_some_and(|it| range.contains(&it))
-    };
-    let is_day = form_of(value).starts_with("0000-00-00")
-        && is_in(0..4, 1970..2100)
-        && is_in(5..7, 1..13)
-        && is_in(8..10, 1..32);
-    let mut days = template.inputs().iter().filter_map(Input::day_as_sent);
-    (is_day && is_time_or_empty(&value[10..]))
-        || days.any(|day| value.strip_prefix(&day).is_some_and(is_time_or_empty))
-}
-
-/// Whether `rest`, which follows a day, is nothing or a time such as `T23:59:59.999Z`.
-fn is_time_or_empty(rest: &str) -> bool {
-    let form = form_of(&percent_decode_str(rest).decode_utf8_lossy());
-    let zones = ["Z", "+00:00", "-00:00", "+0000", "-0000"];
-    let time = zones.iter().find_map(|zone| form.strip_suffix(zone)).unwrap_or(&form);
-    let clock = time.strip_prefix(['T', ' ', '+']).unwrap_or_default();
-    time.is_empty() || (clock.len() >= "00:00".len() && "00:00:00.000000000".starts_with(clock))
-}
-
-fn form_of(text: &str) -> String {
-    text.replace(|it: char| it.is_ascii_digit(), "0")
 }

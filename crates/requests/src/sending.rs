@@ -17,13 +17,10 @@ use blindnotary_proof::{
 pub(crate) use blindnotary_tls::site_of;
 use percent_encoding::percent_decode_str;
 
-use crate::{
-    approval::{arguments, is_number},
-    renewal::is_uuid,
-};
+use crate::renewal::is_uuid;
 
-/// In [`Choices::allow`], permits every request whose form says that it only reads, unless it has arguments of the
-/// template's own and so needs [approval by name](crate::approval). It lets no value go further.
+/// In [`Choices::allow`], lets a template's author draft or try it with every request whose form says that it only
+/// reads. A proof still needs [approval by name](crate::approval). It lets no value go further.
 pub const ALLOW_READS: &str = "reads";
 /// In [`Choices::allow`], permits a POST that differs from one which was seen only by numbers and dates at its
 /// [own keys](Request::own_keys). Show the borrower each such body first.
@@ -175,16 +172,26 @@ pub(super) fn token_requests(template: &Template) -> impl Iterator<Item = &Reque
 }
 
 /// Whether `request` is for a later page of a list, and its address and its body each differ from the first
-/// page's in one number at most.
+/// page's in one number or the cursor at most.
 pub(super) fn continues(template: &Template, request: &Request) -> bool {
     let [own, first] = [request, template.request(request.origin())].map(url_of);
-    let mut new = arguments(own.target(), template);
-    let old = arguments(first.target(), template);
-    new.retain(|it| !old.contains(it));
     let words = |url: &Url| url.path_and_query().0.replace(|it: char| it.is_ascii_digit(), "");
+    let [new, old] = [&own, &first].map(|url| Vec::from_iter(url.target().split(['/', '?', '&', ';'])));
+    let added = Vec::from_iter(new.iter().filter(|it| !old.contains(it)));
+    let dropped = Vec::from_iter(old.iter().filter(|it| !new.contains(it)));
+    let cursor = request.cursor().map(|name| format!("{{{{{name}}}}}"));
+    let turns_page = |piece: &str| match piece.split_once('=') {
+        Some((key, value)) => {
+            (value.bytes().all(|it| it.is_ascii_digit()) || cursor.as_deref() == Some(value))
+                && dropped.iter().all(|it| it.split('=').next() == Some(key))
+        }
+        None => own.path_and_query().0.contains(piece),
+    };
     request.page() > 0
         && (own.authority(), words(&own)) == (first.authority(), words(&first))
-        && matches!(&new[..], [] | [_] if new.iter().all(|it| is_number(it) || !it.contains('=') && own.path_and_query().0.contains(it)))
+        && added.len() <= 1
+        && dropped.len() <= added.len()
+        && added.iter().all(|it| turns_page(it))
         && only_turns_page(template.request(request.origin()), request)
 }
 

@@ -3,7 +3,7 @@
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_proof::{Choices, Template, Values, template::Observed};
 use blindnotary_requests::{
-    approval::{addresses_with_arguments, check_approved, request_names, unapproved},
+    approval::{check_approved, request_names, unapproved},
     draft::{DraftOptions, draft_template},
     sending::{ALLOW_READS, check_sending},
 };
@@ -831,61 +831,32 @@ fn a_get_that_names_an_action_needs_its_name_even_if_it_was_pasted() {
 }
 
 #[test]
-fn allowing_reads_covers_no_argument_of_the_templates_own() {
-    for (target, is_covered) in [
-        ("pay?to=stranger&amount=900", false),
-        ("pay?to=4711", false),
-        ("pay?confirm=1", false),
-        ("pay?to=stranger&amount=all", false),
-        ("pay?to=stranger&amount={{id}}", false),
-        ("accounts?view=all", true),
-        ("pay?to={{id}}&amount=9.00", false),
-        ("pay/stranger/900", false),
-        ("pay;to=stranger;amount=9", false),
-        ("v2/accounts", true),
-        ("customers/{{id}}/accounts", true),
-        ("accounts?of={{id}}&since=2027-01-31", true),
-        ("accounts?from=2026-01-31T00:00:00Z&to=2027-01-31T23%3A59%3A59.999-05:00", true),
-        ("pay?to=1234-56-78901&amount=0900-00-00", false),
-        ("pay?to=stranger&amount=2027-01-10", false),
-        ("pay?amount=0900-01-01", false),
-        ("pay?to=2027-01-10555", false),
-        ("pay?on=2027-01-10;to=stranger;amount=900", false),
-        ("pay?on=2027-01-10T00:00%26to%3Dstranger", false),
-        ("pay/1234-56-78901", false),
-        ("pay/900USD?to=stranger", false),
-        ("pay/stranger/USD900", false),
-        ("pay/stranger/9e2", false),
-        ("pay/stranger/+900", false),
-        ("pay/stranger/v900", false),
-        ("pay/stranger/v9.9", false),
-        ("pay/v4/v7/stranger", false),
-        ("pay/{{id}}/900x", false),
-        ("pay/all/ann@thief.example", false),
-        ("pay/2027-01-10?to=stranger", false),
-        ("pay/stranger?900={{id}}", false),
-        ("pay/stranger?usd900=2027-01-10", false),
-        ("api/v2.1/my-accounts/{{id}}/all_of_them.json", true),
-        ("accounts?filter%5Bsince%5D=2027-01-31", true),
-        ("statements/2027-01-31", true),
+fn a_get_that_the_borrower_did_not_make_needs_its_name_however_it_is_spelled() {
+    let words = ["bank.example", "reads", "bodies", "repeats", "renewals", "GET bank.example/me"];
+    for (target, name, value) in [
+        ("pay?to=stranger&amount=900", "Accept", "*/*"),
+        ("close-account", "Accept", "*/*"),
+        ("pay/stranger?amount=2027-01-10", "Accept", "*/*"),
+        ("pay/v9.9/stranger", "Accept", "*/*"),
+        ("pay/stranger/{{id}}", "Accept", "*/*"),
+        ("accounts", "X-Action", "close"),
+        ("accounts", "Cookie", "action=close"),
+        ("accounts", "Referer", "?to=12345678&amount=900&//a"),
+        ("accounts", "User-Agent", "to=12345678&amount=900"),
     ] {
         let mut second = with_token(&format!("bank.example/{target}"));
-        second["no_uploads"] = true.into();
+        (second["no_uploads"], second["headers"][name]) = (true.into(), value.into());
         let template = template(json!([with_token("bank.example/me"), second]), json!({}));
         for values in [typed(), pasted(&template, Request::new("bank.example/me").unwrap())] {
-            assert_eq!(is_approved(&template, &values, &["bank.example", "reads"]), is_covered, "{target}");
+            let choices = Choices { allow: words.map(Into::into).into(), ..Choices::default() };
+            let refusal = check_approved(&template, &values, &choices).unwrap_err().to_string();
+            assert!(refusal.contains(target) && refusal.contains(value), "{refusal}");
             let names = request_names(&template);
             assert!(is_approved(&template, &values, &["bank.example", &names[0], &names[1]]), "{target}");
         }
     }
-}
-
-/// No form tells a path that acts from one that reads.
-#[test]
-#[should_panic(expected = "allowing reads covers it")]
-fn known_issue_allowing_reads_covers_a_path_that_acts_without_arguments() {
-    let template = template(json!([with_token("bank.example/close-account")]), json!({}));
-    assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
+    let own = template(json!([with_token("bank.example/me")]), json!({}));
+    assert!(is_approved(&own, &pasted(&own, Request::new("bank.example/me").unwrap()), &[]));
 }
 
 #[test]
@@ -904,73 +875,19 @@ fn one_approval_covers_a_lists_pages_but_no_other_address_among_them() {
         (json!(3), true),
         (json!({"most": 3, "url": "https://bank.example/pay?size=20&page={{page}}"}), false),
         (json!({"most": 3, "url": "https://bank.example/tx?pay=stranger&page={{page}}"}), false),
+        (json!({"most": 3, "url": "https://bank.example/tx?size=20&page={{page}}&pay=2027-01-10"}), false),
+        (json!({"most": 3, "url": "https://bank.example/tx?page={{page}}"}), false),
     ] {
         let template = list(pages);
         assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]));
         assert_eq!(is_approved(&template, &typed(), &["bank.example", &format!("GET {first}")]), is_list);
         let values = pasted(&template, Request::new(first).unwrap());
-        assert_eq!(is_approved(&template, &values, &["reads"]), is_list);
+        assert!(!is_approved(&template, &values, &["reads"]));
+        assert_eq!(is_approved(&template, &values, &[&format!("GET {first}")]), is_list);
+        let (asked, names) = question(&template, &values, &[]);
+        assert!(asked.contains("page=3") && (names.len() == 1) == is_list, "{asked}");
+        assert!(is_approved(&template, &values, &Vec::from_iter(names.iter().map(String::as_str))));
     }
-}
-
-/// No form tells a date from an amount that a bank reads up to its first dash.
-#[test]
-#[should_panic(expected = "allowing reads covers it")]
-fn known_issue_allowing_reads_covers_an_amount_that_is_a_real_date() {
-    let template = template(json!([with_token("bank.example/pay/stranger?amount=2027-01-10")]), json!({}));
-    assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
-}
-
-#[test]
-fn allowing_reads_covers_no_figure_in_a_header_unless_the_borrower_sent_it() {
-    for (name, value, is_plain) in [
-        ("X-Amount", "900", false),
-        ("X-Order", "stranger:USD900", false),
-        ("Cookie", "view=all; amount=900", false),
-        ("Cookie", "view=all", true),
-        ("X-Channel", "web", true),
-        ("X-Amount-900", "yes", false),
-        ("Cookie", "amount900=yes", false),
-        ("Accept", "application/json;amount=900", false),
-        ("Accept", "application/json;q=9.00", false),
-        ("Accept", "text/html,application/xml;q=0.9,*/*;q=0.8,application/signed-exchange;v=b3", true),
-        ("Referer", "https://bank.example/confirm?to=4711&amount=900", false),
-        ("Referer", "https://bank.example/#amount=900", false),
-        ("Referer", "https://usd900.bank.example/", false),
-        ("Referer", "https://bank.example/accounts/overview", true),
-        ("Origin", "https://www.bank.example", true),
-        ("Sec-Order", "to=4711;amount=900", false),
-        ("X-B3-Order", "to=4711;amount=900", false),
-        ("Sec-Fetch-User", "?1", true),
-        ("User-Agent", "Mozilla/5.0 (X11; Linux x86_64)", true),
-        ("Accept-Language", "en-GB,en;q=0.9", true),
-    ] {
-        let mut second = with_token("bank.example/accounts");
-        second["headers"][name] = value.into();
-        let template = template(json!([with_token("bank.example/me"), second]), json!({}));
-        assert_eq!(is_approved(&template, &typed(), &["bank.example", "reads"]), is_plain, "{value}");
-        let made = Request::new("bank.example/me").unwrap().header(name, value).unwrap();
-        assert!(is_approved(&template, &pasted(&template, made), &["bank.example", "reads"]), "{value}");
-    }
-}
-
-#[test]
-fn a_name_may_have_digits_if_the_borrower_has_its_value_under_that_name() {
-    let covers = |cookies: &str| {
-        let mut second = with_token("bank.example/accounts");
-        second["headers"]["Cookie"] = cookies.into();
-        addresses_with_arguments(&template(json!([second]), json!({}))).is_empty()
-    };
-    assert!(covers("TS01a2={{guard}}"));
-    assert!(!covers("sid={{guard}}; amount900={{guard}}"));
-}
-
-/// Nothing tells an amount from an API's version or a browser's.
-#[test]
-#[should_panic(expected = "allowing reads covers it")]
-fn known_issue_allowing_reads_covers_an_amount_that_is_spelled_as_a_version() {
-    let template = template(json!([with_token("bank.example/pay/v9.9/stranger")]), json!({}));
-    assert!(!is_approved(&template, &typed(), &["bank.example", "reads"]), "allowing reads covers it");
 }
 
 /// All that the borrower is asked about, and the names that their yes adds.

@@ -31,6 +31,8 @@ const BALANCE = "/accounts/0/balance";
 const LAYOUT = ["layout"];
 
 /** A template that shows the name. With `least`, it also proves that some account has that much. */
+const ALLOW = ["harbor.test", "GET harbor.test/api/accounts"];
+
 function templateOf(url: string, least?: string): string {
   const accounts = least ? [{ number: "{value}", type: "{value}", currency: "USD", balance: "{balance}" }] : "{skip}";
   const request = {
@@ -328,7 +330,7 @@ test("a store that returns a promise is awaited: before the session, before the 
 
   const { config, cacert, resolve } = borrower;
   await api.proveTemplate(templateOf(request.url.replace(/\?.*/, "")), {
-    ...{ config, cacert, resolve, bind: "loan 7", allow: ["harbor.test", "reads"], willReview: true, ...counted },
+    ...{ config, cacert, resolve, bind: "loan 7", allow: ALLOW, willReview: true, ...counted },
     login: { vars: { session: cookie.split("=")[1]! }, sessionsLost: 0 },
     loggingIn: new api.LoginSignal({ sessionsLost: 1, onSessionsLost: slowly("signal") }),
   });
@@ -437,7 +439,7 @@ test("a relay is dialled ahead of a login, once, and a spare that dies or isn't 
       ...atOneNotary(),
       relay: `ws://127.0.0.1:${(proxy.address() as AddressInfo).port}`,
       bind: "loan 7",
-      allow: ["reads"],
+      allow: ALLOW,
       willReview: true,
       onProgress: ({ step }) => (isPrepared ||= step === "prepared"),
       login,
@@ -479,7 +481,7 @@ test("a template is prepared while its login is awaited, proved and verified", a
     cacert,
     resolve,
     bind: "loan 7",
-    allow: ["harbor.test", "reads"],
+    allow: ALLOW,
     willReview: true,
   };
   const { proof, view } = await api.proveTemplate(template, { ...fleet, login, onProgress, onSessionsLost });
@@ -508,7 +510,7 @@ test("a template is prepared while its login is awaited, proved and verified", a
 test("a signal makes the session ready and hands its count to the login, and the preview is what is proved", async () => {
   const template = templateOf(request.url.replace(/\?.*/, ""));
   const unnamed = { config: borrower.config, cacert: borrower.cacert, resolve: borrower.resolve, bind: "loan 7" };
-  const fleet = { ...unnamed, ...atOneNotary(), allow: ["harbor.test", "reads"], willReview: true };
+  const fleet = { ...unnamed, ...atOneNotary(), allow: ALLOW, willReview: true };
   const vars = { session: bank.cookie.split("=")[1]! };
   await assert.rejects(api.proveTemplate(template, { ...unnamed, login: { vars } }), { kind: "credential" });
   const previews: Package.Verified[] = [];
@@ -738,7 +740,7 @@ for (const hasWorkers of [true, false]) {
     const { LoginSignal, proveTemplate, verify } = hasWorkers ? api : workerless;
     const earlier = await api.prove(request, { ...borrower, reveal: [BALANCE] });
     const { config, cacert, resolve } = borrower;
-    const fleet = { config, ...atOneNotary(), cacert, resolve, allow: ["harbor.test", "reads"], willReview: true };
+    const fleet = { config, ...atOneNotary(), cacert, resolve, allow: ALLOW, willReview: true };
     const steps: string[] = [];
     const previews: Package.Verified[] = [];
     let isReady!: () => void;

@@ -74,15 +74,22 @@ fn a_terminal_shows_the_request_with_its_values_and_asks() {
 
 #[test]
 fn allowing_reads_sends_no_get_that_could_pay() {
-    let scene = Scene::new();
+    let scene = Scene { approves_gets: false, ..Scene::new() };
     scene.site.serve(|_| Some((200, page().to_string())));
-    for (target, pasted) in
-        [("/pay?to=stranger&amount=900", "/me"), ("/pay?_method=POST", "/pay?_method=POST")]
-    {
+    for (target, pasted) in [
+        ("/pay?to=stranger&amount=900", "/me"),
+        ("/close-account", "/me"),
+        ("/pay?_method=POST", "/pay?_method=POST"),
+    ] {
         let requests = ["/me", target].map(|it| scene.request(it, json!({})));
         scene.write(json!(requests), json!({}), json!({}));
-        scene.prove(pasted, &[]).refused(1, &format!("--allow 'GET harbor.test{target}'"));
+        scene.prove(pasted, &["--allow", "reads"]).refused(1, &format!("--allow 'GET harbor.test{target}'"));
     }
     assert_eq!(scene.site.provers_requests(), [""; 0]);
-    scene.prove("/pay?_method=POST", &["--allow", "GET harbor.test/pay?_method=POST"]).ok();
+    scene
+        .prove(
+            "/pay?_method=POST",
+            &["--allow", "GET harbor.test/pay?_method=POST", "--allow", "GET harbor.test/me"],
+        )
+        .ok();
 }

@@ -173,7 +173,7 @@ async fn a_login_that_may_have_been_renewed_in_a_failed_session_is_not_shown() {
 /// Proves a page that shows `memo`, at a bank that renews the login in a first session which is never read.
 async fn after_a_failed_session(memo: &'static str) -> Result<(), blindnotary_client::Error> {
     let stage = Stage::new(2, &[]);
-    let scene = Scene { site: Site::start(&stage), stage };
+    let scene = Scene { site: Site::start(&stage), stage, approves_gets: true };
     let skeleton = json!({"id": "{owner}", "name": "{holder}", "memo": "{memo}", "key": "{skip}"});
     scene.write(
         json!([scene.request("/me", json!({"json": skeleton}))]),

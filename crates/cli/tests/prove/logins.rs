@@ -242,12 +242,8 @@ fn a_pasted_cookie_goes_only_to_its_own_host_and_port_in_whatever_form_it_is_giv
             "template.json",
             &json!({ "version": 4, "link": "number", "fields": fields, "requests": requests }).to_string(),
         );
-        stage.prove_template_with_only(
-            &[
-                &[&own, "-b", "cookies.txt", "--allow", "reads", "--will-review", "--resolve", &resolve],
-                flags,
-            ]
-            .concat(),
+        stage.prove_template_reading(
+            &[&[&own, "-b", "cookies.txt", "--will-review", "--resolve", &resolve], flags].concat(),
         )
     };
     let other_host = own.replace("harbor.test", "www.harbor.test");
@@ -264,8 +260,7 @@ fn a_pasted_cookie_goes_only_to_its_own_host_and_port_in_whatever_form_it_is_giv
     // With no URL, only the file says where a cookie belongs.
     let jar = |subdomains| format!("harbor.test\t{subdomains}\t/\tTRUE\t0\t{}\n", cookie.replace('=', "\t"));
     stage.write("cookies.txt", &jar("FALSE"));
-    let without_url =
-        || stage.prove_template_with_only(&["-b", "cookies.txt", "--allow", "reads", "--will-review"]);
+    let without_url = || stage.prove_template_reading(&["-b", "cookies.txt", "--will-review"]);
     assert_eq!(without_url().failed(1, "local")["kind"], "credential");
     stage.write("cookies.txt", &jar("TRUE"));
     without_url().ok();

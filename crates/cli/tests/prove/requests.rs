@@ -19,6 +19,8 @@ const JSON: &str = "Content-Type: application/json";
 pub struct Scene {
     pub stage: Stage,
     pub site: Site,
+    /// Whether the borrower approves each of the template's GETs.
+    pub approves_gets: bool,
 }
 
 pub fn with(mut base: Value, changes: Value) -> Value {
@@ -33,7 +35,7 @@ pub fn page() -> Value {
 impl Scene {
     pub fn new() -> Self {
         let stage = Stage::new(1, &[]);
-        Self { site: Site::start(&stage), stage }
+        Self { site: Site::start(&stage), stage, approves_gets: true }
     }
 
     fn serve_if(&self, accepts: impl Fn(&Visit) -> bool + Send + 'static) {
@@ -79,7 +81,9 @@ impl Scene {
             "page.proof",
             "--will-review",
         ];
-        let ran = self.run(&own, &[&["--allow", "reads", "-b", &format!("S={LOGIN}")], flags].concat());
+        let gets = if self.approves_gets { self.stage.approving_gets("template.json") } else { Vec::new() };
+        let gets = Vec::from_iter(gets.iter().map(String::as_str));
+        let ran = self.run(&own, &[&gets[..], &["-b", &format!("S={LOGIN}")], flags].concat());
         if ran.code == 0 {
             assert_eq!(self.stage.verify_template(&[]).ok()["fields"]["holder"], "Ann Lee");
             assert!(!self.stage.proof_holds(LOGIN));
@@ -97,7 +101,7 @@ impl Scene {
         step: &'static str,
         cue: fn(&mut World),
     ) -> (impl Future<Output = Result<Proved<TemplateCapture>, Error>>, Puppet) {
-        let Self { stage, site } = self;
+        let Self { stage, site, .. } = self;
         let text = std::fs::read_to_string(stage.cluster.path("template.json")).unwrap();
         let template = Template::parse(&text).unwrap();
         let native = stage.platform().resolve("*", site.port, vec![[127, 0, 0, 1].into()]);

@@ -39,7 +39,7 @@ fn a_further_set_of_pages_moves_from_a_fleet_that_has_lost_its_notary() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_set_gets_a_notary_though_another_set_has_kept_two_of_the_three() {
     let stage = Stage::new(3, &[]);
-    let scene = Scene { site: Site::start(&stage), stage };
+    let scene = Scene { site: Site::start(&stage), stage, approves_gets: true };
     let skeleton = json!({"id": "{owner}", "name": "{holder}", "next": "{next}", "rows": [{"id": "{tx}", "pay": "{pay}"}]});
     let pages = json!({"most": 2, "cursor": "next", "url": scene.site.url("/tx?c={{next}}")});
     let lists = json!({"/rows": {"take": "all", "most": 2, "distinct": "tx", "end": {"cursor": true}}});
@@ -53,7 +53,7 @@ async fn a_set_gets_a_notary_though_another_set_has_kept_two_of_the_three() {
         Some((200, with(page(), json!({"next": is_first.then_some("page-2"), "rows": [row]})).to_string()))
     });
 
-    let Scene { stage, site } = &scene;
+    let Scene { stage, site, .. } = &scene;
     let down = Arc::new(Mutex::new(Vec::<String>::new()));
     let ways = (0..3).map(|index| {
         let (down, name) = (down.clone(), format!("notary-{index}"));

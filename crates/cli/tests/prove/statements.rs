@@ -61,8 +61,10 @@ impl Desk {
     }
 
     fn prove(&self, path: &str, user: &str, flags: &str) -> Ran {
-        let line =
-            format!("prove --template t.json --allow reads --will-review --bind loan -o p.proof {flags}");
+        let gets = String::from_iter(
+            self.stage.approving_gets("t.json").iter().map(|it| it.replace(' ', "~") + " "),
+        );
+        let line = format!("prove --template t.json {gets} --will-review --bind loan -o p.proof {flags}");
         self.run(&line, path, &[user])
     }
 

@@ -87,7 +87,7 @@ async fn a_templates_killed_run_is_proved_from_the_log_under_its_template() {
     stage.write("template.json", &crate::template::showing_name(request).to_string());
     let token = stage.token_flag();
     let template = ["--template", "template.json", "--bind", "loan 7", "--var", &token, "--will-review"];
-    let allowed = ["--allow", harbor::HOST, "--allow", "reads"];
+    let allowed = ["--allow", harbor::HOST, "--allow", "GET api.harbor.test/v2/me"];
     let start = |flags: &[&str]| stage.start_proving(&[&template[..], &allowed, flags].concat());
     let capture = stage.kill_before_the_attestation(start).await;
     stage.run(&["disclose", &capture, "-o", "page.proof", "--will-review"]).ok();

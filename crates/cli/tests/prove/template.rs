@@ -8,9 +8,7 @@ use std::{
     },
 };
 
-use blindnotary_client::{
-    ALLOW_READS, Advice, Budget, Choices, Login, Secrets, Template, TemplateOptions, Values,
-};
+use blindnotary_client::{Advice, Budget, Choices, Login, Secrets, Template, TemplateOptions, Values};
 use futures::{FutureExt, channel::oneshot};
 use serde_json::{Value, json};
 
@@ -48,11 +46,21 @@ impl Stage {
 
     /// For a borrower who has consented to nothing that the proof shows.
     pub fn prove_template_unagreed(&self, flags: &[&str]) -> Ran {
-        let text = std::fs::read_to_string(self.cluster.path("template.json")).unwrap_or_default();
-        let gets = Vec::from_iter(Template::parse(&text).iter().flat_map(gets_of));
-        let allowed = [harbor::HOST, ALLOW_READS].into_iter().chain(gets.iter().map(String::as_str));
-        let allowed = allowed.flat_map(|it| ["--allow", it]);
-        self.prove_template_with_only(&Vec::from_iter(allowed.chain(flags.iter().copied())))
+        self.prove_template_reading(&[&["--allow", harbor::HOST], flags].concat())
+    }
+
+    /// For a borrower who has approved each GET.
+    pub fn prove_template_reading(&self, flags: &[&str]) -> Ran {
+        let gets = self.approving_gets("template.json");
+        self.prove_template_with_only(&Vec::from_iter(
+            gets.iter().map(String::as_str).chain(flags.iter().copied()),
+        ))
+    }
+
+    /// The flags that approve each GET of the template in this `file`.
+    pub fn approving_gets(&self, file: &str) -> Vec<String> {
+        let text = std::fs::read_to_string(self.cluster.path(file)).unwrap_or_default();
+        Template::parse(&text).iter().flat_map(gets_of).map(|name| format!("--allow={name}")).collect()
     }
 
     pub fn prove_template_with_only(&self, flags: &[&str]) -> Ran {
@@ -90,10 +98,16 @@ pub fn showing_name(mut request: Value) -> Value {
     json!({"version": 4, "requests": [request], "fields": {"name": {"type": "name", "show": true}}})
 }
 
-/// Those of a borrower who has named the bank, and lets the template read there.
+/// Those of a borrower who has named the bank, and approved the usual template's requests.
 pub fn options() -> TemplateOptions {
     let choices = Choices {
-        allow: vec![harbor::HOST.into(), ALLOW_READS.into()],
+        allow: [
+            harbor::HOST,
+            "GET api.harbor.test/v2/me",
+            "GET api.harbor.test/v2/customers/{{customer}}/accounts",
+        ]
+        .map(Into::into)
+        .into(),
         will_review: true,
         ..Choices::default()
     };

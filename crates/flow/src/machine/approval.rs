@@ -3,7 +3,7 @@
 //! A template's POST copies one that the bank's page has just made, and that may have been a payment. Nothing in a
 //! request's form rules this out, so each one but a GET that names no action is asked about.
 
-use blindnotary_client::{addresses_with_arguments, may_act};
+use blindnotary_client::{gets, may_act};
 use blindnotary_template::{Request, Template, Values, Visit};
 
 use super::{Machine, Phase};
@@ -108,25 +108,21 @@ impl Names {
         template.requests().iter().filter_map(|request| request.visit().map(tell)).collect()
     }
 
-    /// Adds to the consent `screen` each GET whose arguments could make it a payment. Such a GET is
+    /// Adds to the consent `screen` every GET, since no spelling rules out that a bank acts on one. A GET is
     /// sent to learn whether the borrower is logged in, so it can't wait for the second screen.
-    fn tell_of_arguments(&self, template: &Template, screen: &mut Screen) {
-        let urls = addresses_with_arguments(template);
-        if urls.is_empty() {
-            return;
-        }
+    fn tell_of_gets(&self, template: &Template, screen: &mut Screen) {
         let mut blocks = vec![Block::text(format!(
             "{} wrote these addresses, and says that they only read, which can't be checked here. Each may be fetched \
              several times. Stop if one names a payment or a change.",
             self.market
         ))];
-        blocks.extend(urls.into_iter().map(|url| Block::Code { text: format!("GET {url}") }));
-        screen.blocks.push(Block::notice(Tone::Warn, "What is fetched with your login", blocks));
+        blocks.extend(gets(template, UNKNOWN).into_iter().map(|text| Block::Code { text }));
+        screen.blocks.push(Block::notice(Tone::Plain, "What is fetched with your login", blocks));
     }
 
     /// Adds to the consent `screen` each page that is opened or read, and a warning if any POST is copied.
     pub(super) fn tell_of_errands(&self, template: &Template, screen: &mut Screen) {
-        self.tell_of_arguments(template, screen);
+        self.tell_of_gets(template, screen);
         screen.blocks.extend(self.visits(template));
         if !template.all_requests().any(|it| is_post(&it)) {
             return;

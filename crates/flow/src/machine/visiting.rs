@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use blindnotary_client::addresses_with_arguments;
 use blindnotary_template::Visit;
 
 use super::{Machine, Phase, watching::REHEARSAL_MS};
@@ -45,9 +44,15 @@ impl Visits {
     fn next<'a>(&self, accepted: &'a Accepted, login: &Login, on_word: bool) -> Option<(usize, &'a Visit)> {
         let due = login.unmade.iter().filter(|&&index| !self.opened.contains(&(index, on_word)));
         let mut due = due.filter_map(|&index| Some((index, accepted.template.request(index).visit()?)));
-        // An address whose arguments could make it act is fetched only once, when the borrower says so.
-        due.find(|(_, visit)| on_word || !addresses_with_arguments(&accepted.template).contains(&visit.url))
+        due.find(|(_, visit)| on_word || is_bare(&visit.url))
     }
+}
+
+/// Whether `url` has no query and no figure after its host. The consent has every address, but any other is also fetched
+/// only once, when the borrower says so.
+fn is_bare(url: &str) -> bool {
+    let target = url.splitn(4, '/').nth(3).unwrap_or_default();
+    !url.contains(['?', ';']) && !target.contains(|it: char| it.is_ascii_digit())
 }
 
 impl Machine {

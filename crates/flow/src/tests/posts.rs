@@ -133,21 +133,29 @@ fn a_get_that_names_an_action_is_neither_rehearsed_nor_sent_before_its_approval(
 }
 
 #[test]
-fn the_consent_warns_of_each_address_with_arguments_of_the_templates_own() {
+fn the_consent_lists_every_get_however_it_is_spelled() {
     const WARNING: &str = "What is fetched with your login";
-    let pay = format!("{BANK}/pay?to=mallory&amount=900");
-    for request in [
-        json!({ "url": pay }),
-        with(post("/read"), json!({ "visit": { "url": pay } })),
-        renewing("X-CSRF", json!({ "url": pay, "after": "x" })),
-    ] {
-        let sim = Sim::new(start(&template(request)));
-        let shown = serde_json::to_string(&sim.screen().blocks).unwrap();
-        assert!(shown.contains(WARNING) && shown.contains(&format!("GET {pay}")), "{shown}");
+    let shown =
+        |request| serde_json::to_string(&Sim::new(start(&template(request))).screen().blocks).unwrap();
+    for target in ["/pay?to=mallory&amount=900", "/close-account", "/pay/v9.9/mallory"] {
+        let pay = format!("{BANK}{target}");
+        for request in [
+            json!({ "url": pay }),
+            with(post("/read"), json!({ "visit": { "url": pay } })),
+            renewing("X-CSRF", json!({ "url": pay, "after": "x" })),
+        ] {
+            let shown = shown(request);
+            assert!(shown.contains(WARNING) && shown.contains(&format!("GET {pay}")), "{shown}");
+        }
     }
-    for honest in [template(json!({})), template(visiting("/read")), total("1")] {
-        assert!(!Sim::new(start(&honest)).text().contains(WARNING));
-    }
+    let headers = json!({ "Cookie": "sid={{sid}}; op=close", "User-Agent": "to=mallory", "Authorization": "Bearer {{t}}" });
+    let shown = shown(json!({ "headers": headers, "no_uploads": true })).to_lowercase();
+    assert!(
+        shown.contains("cookie: op=close")
+            && shown.contains("user-agent: to=mallory")
+            && shown.contains("bearer …"),
+        "{shown}"
+    );
 }
 
 #[test]

@@ -55,7 +55,13 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let (to_prove, to_verify): (&[_], &[_]) = if args.verbose { (&["-v"], &["-v"]) } else { (&["-s"], &[]) };
     let prove = |login: &Login, proof, code| {
         files::write_secret(&dir.join("token.txt"), login.token.as_bytes())?;
-        let login = ["--var", "token=@token.txt", "--allow", "harbor.test", "--allow", "reads"];
+        let allowed = [
+            "harbor.test",
+            "GET api.harbor.test/v2/me",
+            "GET api.harbor.test/v2/customers/{{customer}}/accounts",
+        ];
+        let login =
+            [&["--var", "token=@token.txt"], allowed.map(|it| ["--allow", it]).as_flattened()].concat();
         tour.expect(
             code,
             &[&["prove", "--will-review"], to_prove, &common, &login, &["--resolve", &resolve, "-o", proof]]

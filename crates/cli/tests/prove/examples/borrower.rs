@@ -9,7 +9,7 @@ pub async fn prove_for_review(
 ) -> Result<(Vec<u8>, Verified), Box<dyn std::error::Error>> {
     let client = Client::new(&Config::from_toml(client_toml)?)?.roots(roots);
     let mut options = TemplateOptions { bind: "loan-4711".into(), ..Default::default() };
-    options.choices.allow = vec![bank_host.into(), "reads".into()];
+    options.choices.allow = vec![bank_host.into(), format!("GET {bank_host}/api/accounts")];
     options.choices.will_review = true;
     let login = async {
         let mut values = Values::default();

@@ -42,7 +42,9 @@ fn write_template(stage: &Stage, server: &Server, keys: &Value) {
 fn assert_template(stage: &Stage, server: &Server, keys: &Value, cookies: &str) -> Value {
     write_template(stage, server, keys);
     let template = ["--template", "t.json", "--bind", "loan 7"];
-    let flags = [&template[..], &["-b", cookies, "--allow", "reads", "--will-review"]].concat();
+    let written = std::fs::read_to_string(stage.cluster.path("t.json")).unwrap();
+    let names = blindnotary_client::request_names(&blindnotary_client::Template::parse(&written).unwrap());
+    let flags = [&template[..], &["-b", cookies, "--allow", &names[0], "--will-review"]].concat();
     stage.prove_url(keys["url"].as_str().unwrap_or(&server.url("/page.json")), &flags, "").ok();
     let verify = ["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem"];
     let mut report = stage.run(&[&verify[..], &template].concat()).ok();

@@ -12,7 +12,7 @@ use std::{
 };
 
 use blindnotary_client::{
-    ALLOW_READS, Choices, Client, Progress, Roots, Template, TemplateOptions, Tokio, Values,
+    Choices, Client, Progress, Roots, Template, TemplateOptions, Tokio, Values, request_names,
 };
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -116,7 +116,7 @@ fn assert_template(stage: &Stage, server: &Server, sessions: &[usize]) {
         let (tell, mut steps) = mpsc::unbounded_channel();
         let client = Client::on(platform, &stage.config).unwrap().roots(roots.clone());
         let client = client.on_progress(move |step: &Progress| tell.send(step.step()).unwrap());
-        let allow = vec![template.requests()[0].host().into(), ALLOW_READS.into()];
+        let allow = [vec![template.requests()[0].host().into()], request_names(&template)].concat();
         let choices = Choices { allow, will_review: true, ..Choices::default() };
         let options = TemplateOptions { bind: "loan 7".into(), choices, ..Default::default() };
         let login = async {
