@@ -4,10 +4,13 @@
 //! stream is decoded where it stands, as is whatever else starts like zlib. Only a right checksum lets the search pass
 //! over any byte, and a stream that can't be decoded refuses the file.
 
+use std::collections::BTreeMap;
+
 use flate2::{Decompress, FlushDecompress, Status};
 use memchr::memmem;
 
 use super::{
+    objects::{Number, Objects, number_after, print},
     printed::{Font, strings},
     search::squeezed,
 };
@@ -21,12 +24,15 @@ const MOST_UNPACKED: usize = 64 << 20;
 const LAYERS: u8 = 3;
 /// How far before a stream its dictionary may start. A picture's palette alone can take 4,096 bytes, as four inks in octal.
 const DICTIONARY: usize = 8192;
+/// How many fonts of one name are read beside other names' fonts.
+const MOST_NAMESAKES: usize = 8;
 /// The filters that only a picture has.
 const CODECS: [&[u8]; 4] = [b"DCTDecode", b"JPXDecode", b"CCITTFaxDecode", b"JBIG2Decode"];
 
 /// Each text that `file` has packed, and the strings of each text and of the file, joined as a reader prints them.
 pub(crate) fn unpacked(file: &[u8], no_secrets: &[String]) -> Result<Vec<Vec<u8>>> {
-    let mut unpacker = Unpacker { room: MOST_UNPACKED, texts: Vec::new(), obstacle: None };
+    let mut unpacker =
+        Unpacker { room: MOST_UNPACKED, texts: Vec::new(), objects: Objects::default(), obstacle: None };
     unpacker.unpack(file, LAYERS)?;
     if let Some(obstacle) = unpacker.obstacle.filter(|_| !no_secrets.iter().any(|it| it == DOCUMENT)) {
         return Err(Kind::Credential.error(format!(
@@ -34,13 +40,14 @@ pub(crate) fn unpacked(file: &[u8], no_secrets: &[String]) -> Result<Vec<Vec<u8>
              nothing with which someone might log in as you, add --show-credential {DOCUMENT}"
         )));
     }
-    let mut fonts = Vec::from_iter(unpacker.texts.iter().filter_map(|text| Font::of(text)));
+    let mut fonts = Vec::from_iter(unpacker.texts.iter().filter_map(|(_, text)| Font::of(text)));
     fonts.sort();
     fonts.dedup();
     let mut printed = vec![strings(file).concat()];
-    for text in std::mem::take(&mut unpacker.texts) {
+    printed.extend(unpacker.print_pages()?);
+    for (_, text) in std::mem::take(&mut unpacker.texts) {
         let strings = strings(&text);
-        // Which font prints which string isn't looked up, so each is tried on all.
+        // A font's name may lead nowhere, as in an earlier revision, so each is also tried on all.
         for font in fonts.iter().filter(|_| draws_text(&text)) {
             unpacker.spend(strings.iter().map(|it| it.len() / 2).sum())?;
             printed.push(font.read(&strings));
@@ -53,7 +60,9 @@ pub(crate) fn unpacked(file: &[u8], no_secrets: &[String]) -> Result<Vec<Vec<u8>
 struct Unpacker {
     /// How many more bytes may be decoded. What is read in vain counts too, which bounds the time.
     room: usize,
-    texts: Vec<Vec<u8>>,
+    /// Each with the number of its object, if it is a stream.
+    texts: Vec<(Option<Number>, Vec<u8>)>,
+    objects: Objects,
     /// Why some part can't be searched.
     obstacle: Option<&'static str>,
 }
@@ -69,14 +78,36 @@ struct Inflated {
 }
 
 impl Unpacker {
+    /// What the pages print, through all their fonts and streams: in the file's order, and in each page's own.
+    fn print_pages(&mut self) -> Result<Vec<Vec<u8>>> {
+        let streams = || self.texts.iter().filter_map(|(own, text)| Some(((*own)?, &text[..])));
+        let tables = BTreeMap::from_iter(streams().filter_map(|(own, text)| Some((own, Font::of(text)?))));
+        let (fonts, by_number) = (self.objects.fonts(&tables), BTreeMap::from_iter(streams()));
+        let in_file = Vec::from_iter(streams().map(|it| it.1).filter(|it| draws_text(it)));
+        let parts = |page: &[Number]| page.iter().filter_map(|it| by_number.get(it).copied()).collect();
+        let (mut printed, mut room) = (Vec::new(), self.room);
+        for parts in [in_file].into_iter().chain(self.objects.pages().map(parts)) {
+            let len = parts.iter().map(|it| it.len()).sum();
+            room = room.checked_sub(len).ok_or_else(too_large)?;
+            let operators = parts.join(&b' ');
+            // Pages that give a name to different fonts do so in turn.
+            for turn in 0..fonts.values().map(Vec::len).max().unwrap_or(1).min(MOST_NAMESAKES) {
+                printed.push(print(&operators, |name| fonts.get(name).map(|it| it[turn.min(it.len() - 1)])));
+            }
+        }
+        Ok(printed)
+    }
+
     fn unpack(&mut self, text: &[u8], layers: u8) -> Result<()> {
         if is_encrypted(text) {
             self.obstacle = Some("is encrypted");
         }
+        self.objects.add_file(text);
         let mut at = 0;
         while at < text.len() {
             let (before, rest) = text.split_at(at);
-            let (inner, len) = match dictionary(before, rest) {
+            let dictionary = dictionary(before, rest);
+            let (inner, len) = match dictionary {
                 Some(dictionary) if is_picture(dictionary) => (Vec::new(), 1),
                 Some(dictionary) => self.decode(dictionary, rest)?,
                 None if starts_zlib(rest) && !before.ends_with(b"IDAT") => {
@@ -90,7 +121,13 @@ impl Unpacker {
                 if layers > 1 {
                     self.unpack(&inner, layers - 1)?;
                 }
-                self.texts.push(inner);
+                if dictionary.is_some_and(|it| is_archive(it, &inner)) {
+                    self.obstacle.get_or_insert("has an attached file that is no text, such as an archive");
+                }
+                self.objects.add_stream(dictionary.unwrap_or_default(), &inner);
+                let near = &before[before.len().saturating_sub(DICTIONARY)..];
+                let own = dictionary.and_then(|_| number_after(&near[..memmem::rfind(near, b"obj")?]));
+                self.texts.push((own, inner));
             }
         }
         Ok(())
@@ -218,7 +255,16 @@ fn is_picture(dictionary: &[u8]) -> bool {
 /// Whether `text` may be a page's operators, and is no font's program or other binary.
 fn draws_text(text: &[u8]) -> bool {
     let is_plain = text.iter().take(8).all(|it| it.is_ascii_graphic() || it.is_ascii_whitespace());
-    is_plain && memmem::find(text, b"BT").is_some()
+    is_plain && [b"BT", b"Tf", b"Tj", b"TJ"].iter().any(|it| memmem::find(text, *it).is_some())
+}
+
+/// Whether the stream with this `dictionary` is an attached file whose `text` no search can read. An attachment needn't
+/// say that it is one, so ZIP and gzip are known by their first bytes too.
+fn is_archive(dictionary: &[u8], text: &[u8]) -> bool {
+    let is_binary = text.iter().take(1024).any(|it| it.is_ascii_control() && !it.is_ascii_whitespace());
+    (memmem::find(dictionary, b"/EmbeddedFile").is_some() && is_binary && !text.starts_with(b"%PDF"))
+        || text.starts_with(b"PK\x03\x04")
+        || text.starts_with(b"\x1f\x8b\x08")
 }
 
 /// What `text` spells in ASCII85, as far as its `~`.

@@ -8,6 +8,7 @@ pub(crate) mod codes;
 pub(crate) mod files;
 pub(crate) mod locate;
 mod multipart;
+mod objects;
 pub(crate) mod packed;
 mod printed;
 mod redact;

@@ -51,7 +51,7 @@ pub(crate) enum Forms {
     Plain,
     /// Its hex and Base64.
     Encoded,
-    /// Those, either of them once more, and its usual hashes.
+    /// Those, either of them once more, its Base32, and its usual hashes.
     Disguised,
 }
 
@@ -88,6 +88,8 @@ impl Search {
             }
             if forms != Forms::Plain {
                 plain.extend(decodings(secret).filter(|_| secret.len() >= CODE_LEN));
+                let rare = plain.iter().filter(|_| forms == Forms::Disguised).flat_map(|it| in_base32(it));
+                anywhere.extend(rare.filter(|it| it.len() >= LEAST_ANYWHERE).map(|it| (owner, it)));
                 let encoded = plain.iter().flat_map(|it| encodings(it)).map(|it| squeezed(&it));
                 anywhere.extend(encoded.filter(|it| it.len() >= LEAST_ENCODED).map(|it| (owner, it)));
                 let whole = plain.iter().filter(|it| it.len() < LEAST_ANYWHERE);
@@ -321,6 +323,26 @@ fn encodings(secret: &[u8]) -> impl Iterator<Item = Secret> {
         all.as_bytes().get(own).unwrap_or_default().to_vec()
     });
     in_base64.chain([hex::encode(secret).into_bytes()]).map(Zeroizing::new)
+}
+
+/// What Base32 has of it after each number of other bytes, in both alphabets of RFC 4648 and in Crockford's.
+fn in_base32(secret: &[u8]) -> impl Iterator<Item = Secret> {
+    const ALPHABETS: [&[u8; 32]; 3] = [
+        b"ABCDEFGHIJKLMNOPQRSTUVWXYZ234567",
+        b"0123456789ABCDEFGHIJKLMNOPQRSTUV",
+        b"0123456789ABCDEFGHJKMNPQRSTVWXYZ",
+    ];
+    let secret = &secret[..secret.len().min(MOST_TWICE)];
+    // A character has five bits, and the first that is all the secret's starts at any of five.
+    let digits = move |first: usize| {
+        (first..(8 * secret.len()).saturating_sub(4)).step_by(5).map(move |bit| {
+            let pair = u16::from_be_bytes([secret[bit / 8], secret.get(bit / 8 + 1).copied().unwrap_or(0)]);
+            usize::from(pair >> (11 - bit % 8) & 31)
+        })
+    };
+    (0..5).flat_map(move |first| {
+        ALPHABETS.map(|letters| Secret::new(digits(first).map(|it| letters[it]).collect()))
+    })
 }
 
 /// The [`encodings`] of each of its encodings, in both alphabets of Base64 and both cases of hex.

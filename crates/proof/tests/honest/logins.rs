@@ -374,7 +374,13 @@ fn a_login_is_refused_when_it_is_encoded_twice_or_hashed() {
         let in_base64 = BASE64_STANDARD.encode(hex::decode(hash).unwrap());
         [hash.to_uppercase(), hash[..12].to_owned(), in_base64]
     });
-    for echo in twice.chain(spelled) {
+    // As base32 prints it, alone and after other bytes, and as basenc --base32hex does.
+    let in_base32 = [
+        "NM3S6ULYFM4UY3JGGJNHAPKWO46DIUTUHBHHS===",
+        "onuwipllg4xvc6blhfgg2jrsljyd2vtxhq2fe5byjz4tw===",
+        "ECT6MDPFA5S2MEACDKJ34MJG7LB7EF1KA9Q3GJJP",
+    ];
+    for echo in twice.chain(spelled).chain(in_base32.map(str::to_owned)) {
         refused(show(&echo), Kind::Credential, "--show-credential sid");
     }
     show(&String::from_iter(hashes[2].chars().rev())).unwrap();

@@ -340,6 +340,60 @@ fn a_login_in_a_fonts_own_codes_is_found_by_the_fonts_table() {
     }
 }
 
+/// What is wrong with a PDF that has these `objects`: each a number, a dictionary and any stream.
+fn problem_with_objects(objects: &[(u8, &str, &[u8])]) -> String {
+    let spell = |&(number, dictionary, stream): &(u8, &str, &[u8])| {
+        let head = format!("\n{number} 0 obj<<{dictionary}>>");
+        let stream =
+            if stream.is_empty() { Vec::new() } else { [b"stream\n", stream, b"\nendstream"].concat() };
+        [head.as_bytes(), &stream, b"\nendobj"].concat()
+    };
+    let objects = Vec::from_iter(objects.iter().flat_map(spell));
+    problem_with_stream("", &[b"q\nendstream endobj", &objects[..], &then(""), b"Q"].concat())
+}
+
+#[test]
+fn a_login_is_followed_through_a_pages_fonts_and_streams() {
+    let tables = [3, 7].map(|it| format!("1 beginbfrange <{it:04X}> <{:04X}> <0020> endbfrange", it + 94));
+    let fonts = "/Type/Font/ToUnicode 21 0 R";
+    let packed = format!("12 0 <<{}>>", fonts.replace("21", "22"));
+    for (text, is_login) in [(TOKEN, true), ("Statement of Ann Lee for March", false)] {
+        // Three fonts take turns, of which the last has no table.
+        let letters = Vec::from_iter(text.bytes().enumerate().map(|(at, byte)| match at % 3 {
+            0 => format!("/A 9 Tf <{:04X}> Tj ", byte - 29),
+            1 => format!("/B 9.5 Tf[<{:04X}>]TJ ", byte - 25),
+            _ => format!("/C 9 Tf <{byte:02X}> Tj "),
+        }));
+        let mut streams =
+            Vec::from_iter(letters.chunks(4).map(|it| deflated(it.concat().as_bytes())).zip(30..));
+        let order = String::from_iter(streams.iter().map(|it| format!("{} 0 R ", it.1)));
+        streams.reverse();
+        let page = format!("/Contents[{order}]/Resources<</Font<</A 11 0 R/B 12 0 R/C 13 0 R>>>>");
+        let mut objects = vec![
+            (10, &page[..], &b""[..]),
+            (11, fonts, b""),
+            (14, "/Type/ObjStm/N 1/First 5", packed.as_bytes()),
+            (21, "", tables[0].as_bytes()),
+            (22, "", tables[1].as_bytes()),
+        ];
+        objects.extend(streams.iter().map(|(stream, number)| (*number, "/Filter/FlateDecode", &stream[..])));
+        let problem = problem_with_objects(&objects);
+        assert_eq!((problem.contains(SHOWN), problem.is_empty()), (is_login, !is_login), "{problem}");
+    }
+}
+
+#[test]
+fn a_document_with_an_attached_archive_is_refused_and_one_with_an_attached_text_is_searched() {
+    let attached = "/Type/EmbeddedFile/Filter/FlateDecode";
+    for (dictionary, file) in
+        [(attached, &b"7z\xbc\xaf\x27\x1c\0\x04"[..]), ("", b"PK\x03\x04\x14\0"), ("", b"\x1f\x8b\x08\0")]
+    {
+        assert!(problem_with_stream(dictionary, &deflated(file)).contains("can't be searched"), "{file:?}");
+    }
+    assert_eq!(problem_with_stream(attached, &deflated(b"date,amount\r\n")), "");
+    assert!(problem_with_stream(attached, &deflated(format!("id\n{TOKEN}").as_bytes())).contains(SHOWN));
+}
+
 #[test]
 #[should_panic(expected = "the proof shows the login")]
 fn known_issue_a_login_in_a_font_without_a_table_is_shown() {
