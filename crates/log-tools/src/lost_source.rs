@@ -20,6 +20,7 @@ use blindnotary_log::store::{
 use blindnotary_log_client::{LogError, Reader};
 use blindnotary_trust::{
     Certificate, Checkpoint, Entry, KeyCertificate, KeyId, LostEntry, LostSignature, Revocation, RootKey,
+    Standing,
 };
 
 use crate::{
@@ -81,6 +82,8 @@ impl LostPart {
         let mut found = Self::default();
         for (former_index, entry) in entries {
             match entry {
+                // It is of no session, and its receipt holds without it.
+                Entry::Commitment { digest: Standing::DIGEST, .. } => {}
                 Entry::Commitment { session, digest } => {
                     found.entries.push(LostEntry { session, digest, signed: None });
                 }

@@ -118,6 +118,7 @@ impl Door {
             load: self.readiness.load(),
             others: self.others.sample(),
         };
+        let greeting = || (greeting(), self.readiness.standing.latest());
         let (link, round_trip) = match self.transport.accept(socket, peer, place, greeting).await.ok()? {
             Visitor::Borrower(link, round_trip) => (link, round_trip),
             Visitor::Node(stream) => {

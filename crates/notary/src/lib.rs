@@ -20,6 +20,7 @@ mod compute;
 mod config;
 mod control;
 mod door;
+mod good_standing;
 mod keys;
 mod life;
 mod lookups;

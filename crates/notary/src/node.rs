@@ -106,6 +106,7 @@ impl Notary {
                 log: log.clone(),
                 clock: Arc::new(Clock::new(log.clone())),
                 keys: keys.clone(),
+                standing: Arc::default(),
                 room: room.clone(),
                 draining: draining.clone(),
             },
@@ -160,6 +161,8 @@ impl Notary {
         tasks.spawn(door.services.room.clone().keep());
         tasks.spawn(door.services.room.clone().share_demand(door.services.log.clone()));
         tasks.spawn(door.readiness.clock.clone().keep(door.certificate.name().into()));
+        let Readiness { log, clock, standing, .. } = door.readiness.clone();
+        tasks.spawn(standing.keep(log, clock, keys.clone()));
         if let Some(lessee) = lessee {
             let log = door.services.log.clone();
             let watched = log.clone();

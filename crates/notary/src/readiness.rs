@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use blindnotary_log_client::LogClient;
+use blindnotary_trust::Standing;
 use blindnotary_wire::{Load, Reason};
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::Clock;
+use crate::good_standing::GoodStanding;
 use crate::keys::Keys;
 use crate::room::Room;
 
@@ -15,6 +17,7 @@ pub(crate) struct Readiness {
     pub log: LogClient,
     pub clock: Arc<Clock>,
     pub keys: Arc<Keys>,
+    pub standing: Arc<GoodStanding>,
     pub room: Room,
     /// No more sessions are admitted.
     pub draining: CancellationToken,
@@ -48,9 +51,11 @@ impl Readiness {
         if self.room.lock().is_link_sick() { Err("slow_link") } else { Ok(()) }
     }
 
-    /// Whether the time is known, and lies within any lease.
+    /// Whether the time is known, and lies within any lease and near the log's word that this notary stands.
     fn is_certified(&self) -> bool {
-        self.clock.now_ms().is_some_and(|now_ms| !self.keys.has_lapsed(now_ms))
+        self.clock.now_ms().is_some_and(|now_ms| {
+            !self.keys.has_lapsed(now_ms) && self.standing.is_within(Standing::LIFETIME, now_ms)
+        })
     }
 
     pub fn doubts_time(&self) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::leaf::Leaf;
 use crate::{
     Digest, Endorsement, Error, KeyCertificate, KeyId, Loss, Recovered, Reseat, Revocation, SessionId,
-    SigningKey, canonical,
+    SigningKey, Standing, canonical,
 };
 
 const VERSION: u8 = 1;
@@ -98,6 +98,7 @@ impl Entry {
     /// The entry's kind, as `log dump` prints it.
     pub fn kind(&self) -> &'static str {
         match self {
+            Self::Commitment { digest: Standing::DIGEST, .. } => "standing",
             Self::Commitment { .. } => "commitment",
             Self::Attestation { .. } => "attestation",
             Self::KeyRegistered(_) => "key_registered",

@@ -41,6 +41,7 @@ mod roster;
 mod scope;
 mod session_id;
 mod signing;
+mod standing;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod ticket;
@@ -73,6 +74,7 @@ pub use roster::{Reseat, Roster, RosterNonce};
 pub use scope::Scope;
 pub use session_id::SessionId;
 pub use signing::{KeyCertificate, KeyId, SigningKey};
+pub use standing::Standing;
 pub use ticket::{MAX_TICKET_LEN, Ticket};
 pub use trust::Trust;
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use blindnotary_trust::{Attestation, MAX_TICKET_LEN, Place, PlaceClaim, SessionId};
+use blindnotary_trust::{Attestation, MAX_TICKET_LEN, Place, PlaceClaim, SessionId, Standing};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,8 @@ pub enum Message {
     Lookup(Lookup),
     /// The log holds no attestation for that session, so far.
     NotLogged,
+    /// Follows the greeting, whose encoding every release must read: the log's word that the notary stands, if it has one.
+    Standing(Option<Box<Standing>>),
 }
 
 /// Who the notary is, how busy it is, and who else is there.
@@ -405,7 +407,11 @@ impl Message {
             Self::Refused(refusal) => peers(&refusal.others),
             Self::Hello(hello) => hello.ticket.len() <= MAX_TICKET_LEN && hello.offer.len() <= MAX_OFFER,
             Self::Lookup(lookup) => lookup.ticket.len() <= MAX_TICKET_LEN,
-            Self::Admitted(..) | Self::Abort(_) | Self::Attestation(_) | Self::NotLogged => true,
+            Self::Admitted(..)
+            | Self::Abort(_)
+            | Self::Attestation(_)
+            | Self::NotLogged
+            | Self::Standing(_) => true,
         }
     }
 }

@@ -554,14 +554,23 @@ fn restore_the_log(stage: &mut Stage) {
     REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
 }
 
-/// Here the machine's clock plays the wrong one, and all the others are three minutes ahead of it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_notary_with_a_wrong_clock_serves_if_most_others_agree_with_the_log() {
+    assert_eq!(serve_though_all_others_are_ahead(HOUR_MS / 20).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_notary_renews_the_logs_word_once_log_time_has_moved_on() {
+    assert_eq!(serve_though_all_others_are_ahead(8 * HOUR_MS).await, 2);
+}
+
+/// Here the machine's clock plays the wrong one. Gives the number of the log's words that the notary stands.
+async fn serve_though_all_others_are_ahead(lead_ms: i64) -> usize {
     let mut stage = Stage::new(1, &[]);
     let skew_ms = Arc::default();
     let agreed = clock(&skew_ms);
     let mut tasks = run_replicas(&mut stage, &agreed).await;
-    skew_ms.store(HOUR_MS / 20, Relaxed);
+    skew_ms.store(lead_ms, Relaxed);
     until_it_doubts(&stage).await;
 
     let root =
@@ -592,6 +601,10 @@ async fn a_notary_with_a_wrong_clock_serves_if_most_others_agree_with_the_log() 
     join("third");
     stage.until_ready(NOTARY).await;
     Borrower::admit(&stage).await;
+    // An append that timed out is made again, so entries count by the hour.
+    let dates = stage.entries().into_iter().filter(|entry| entry["kind"] == "standing");
+    let dates = dates.map(|entry| entry["id"].as_str().unwrap().parse::<SessionId>().unwrap().time_ms());
+    Vec::from_iter(dates).chunk_by(|one, next| one.abs_diff(*next) < HOUR_MS as u64).count()
 }
 
 /// The one notary's report.

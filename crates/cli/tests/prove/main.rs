@@ -45,6 +45,7 @@ mod sick;
 mod slow;
 mod slow_relay;
 mod spare;
+mod standing;
 mod statements;
 mod stopped;
 mod strikes;

@@ -31,7 +31,7 @@ use blindnotary_transport::{
         race, within,
     },
 };
-use blindnotary_trust::SessionId;
+use blindnotary_trust::{Certificate, RootKey, SessionId, Standing};
 use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Reason, Side};
 use futures::FutureExt;
 use futures_rustls::client::TlsStream;
@@ -130,7 +130,7 @@ impl<P: Platform> Notary<P> {
     /// Connects to `address`, at an IP address that is `allowed`, and reads the greeting.
     pub async fn dial(
         platform: &Arc<P>,
-        Access { connector, revoked, .. }: &Access,
+        Access { connector, revoked, trust, .. }: &Access,
         (meters, dials): ([&Arc<Meter>; 2], &Dials),
         address: &str,
         allowed: impl Fn(Option<IpAddr>) -> bool,
@@ -188,6 +188,12 @@ impl<P: Platform> Notary<P> {
                 }
                 Ok(Message::Greeting(greeting)) => {
                     let (first, second) = (connected - started, platform.now() - connected);
+                    let standing = match link.recv_message().await {
+                        Ok(Message::Standing(standing)) => standing,
+                        Ok(_) => None,
+                        Err(fault) => return Err(unreachable(&fault, true)),
+                    };
+                    check_standing(standing, &trust.root(), &certificate, address, platform.wall_clock())?;
                     let notary = Self {
                         address: address.to_owned(),
                         name: certificate.name().to_owned(),
@@ -411,6 +417,39 @@ impl<P: Platform> Notary<P> {
         )
         .transient()
     }
+}
+
+/// Fails unless the log has lately said that the notary with this `certificate` stands. That shuts out a thief of a revoked
+/// key, however old the borrower's files are. `now` may be as wrong as a session's time allows.
+fn check_standing(
+    standing: Option<Box<Standing>>,
+    root: &RootKey,
+    certificate: &Certificate,
+    address: &str,
+    now: Duration,
+) -> Result<(), DialError> {
+    let error = |kind: Kind, party, cause: &str| {
+        Error::new(kind, party, format!("the notary {} ({address}) {cause}", certificate.name()))
+    };
+    let Some(standing) = standing else {
+        let cause = "can't reach the issuance log, or has been revoked";
+        let error = error(Reason::LogUnavailable.label().into(), Party::Log, cause).transient();
+        return Err(DialError { error, worth_retrying: true });
+    };
+    let distance = standing.distance(now.as_millis() as u64);
+    let error = if standing.verify(root, certificate).is_err() {
+        error(Kind::UntrustedNotary, Party::Notary, "shows a false word of the log that it isn't revoked")
+    } else if distance >= Standing::LIFETIME + Duration::from_secs(MAX_SKEW_HOURS * 3600) {
+        let cause = format!(
+            "was last vouched for by the log {} hours from this machine's time, so it may have been revoked (is this \
+             machine's date right?)",
+            distance.as_secs() / 3600
+        );
+        error(Kind::Clock, Party::Notary, &cause)
+    } else {
+        return Ok(());
+    };
+    Err(DialError { error, worth_retrying: false })
 }
 
 /// Asks for an `outcome` at each glance, until there is one.

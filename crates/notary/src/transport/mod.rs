@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use blindnotary_net::tls::Clients;
 use blindnotary_net::web::{Carrier, Front, HTTP_ALPN, WebSocket};
 use blindnotary_net::{Credentials, Place, control};
+use blindnotary_trust::Standing;
 use blindnotary_wire::{Connection, Frame, Greeting, LinkError, Load, Message, Run, Side};
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
@@ -98,16 +99,19 @@ impl Transport {
         socket: TcpStream,
         peer: IpAddr,
         place: &mut Place,
-        greeting: impl FnOnce() -> Greeting,
+        greeting: impl FnOnce() -> (Greeting, Option<Box<Standing>>),
     ) -> io::Result<Visitor> {
         let (start, due) = self.unwrap(socket, peer, place).await?;
         if asks_for(&start, control::ALPN) {
             return Ok(Visitor::Node(Box::new(start.into_stream(self.nodes.clone()).await?)));
         }
-        let greeting = greeting();
+        let (greeting, standing) = greeting();
         // A notary that would keep the borrower waiting spares its link.
         let padding = (greeting.load < Load::FULL).then_some(Frame::Padding);
-        let mut frames = [Frame::Message(Message::Greeting(greeting))].into_iter().chain(padding);
+        let mut frames = [Message::Greeting(greeting), Message::Standing(standing)]
+            .into_iter()
+            .map(Frame::Message)
+            .chain(padding);
         let mut greeted = Ok(());
         let handshake = start.into_stream_with(self.borrowers.clone(), |tls| {
             greeted = frames.try_for_each(|frame| tls.writer().write_all(&frame.encode()));

@@ -19,7 +19,7 @@ use std::{
 use blindnotary_client::Config;
 use blindnotary_log_client::{EpochMemory, Located, LogClient, LogError, Reader, Signed};
 use blindnotary_log_tools::{Archive, AuditError};
-use blindnotary_trust::{Entry, RootKey, Trust};
+use blindnotary_trust::{Entry, RootKey, Standing, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -242,6 +242,7 @@ async fn dump((reader, end): (Reader, u64), mut next: u64, output: &Output) -> R
 
 fn describe(index: u64, entry: &Entry) -> Value {
     let mut line = match entry {
+        Entry::Commitment { session, digest: Standing::DIGEST } => json!({ "id": session }),
         Entry::Commitment { session, digest } => json!({ "session": session, "digest": hex::encode(digest) }),
         Entry::Attestation { session, digest, key_id, signature } => {
             let mut line = json!({ "session": session, "digest": hex::encode(digest), "key_id": key_id });
