@@ -42,8 +42,6 @@ pub struct Answers {
     pub variants: BTreeMap<String, Answer>,
     /// The elements of an outline whose content goes unread, such as `nav`, `#menu` or `div.offers`.
     pub skip: BTreeSet<String>,
-    /// Whether the author is there to confirm every text of an outline, and not just those that only two customers share.
-    pub is_present: bool,
 }
 
 /// Something that only the author can know.

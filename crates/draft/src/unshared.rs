@@ -98,10 +98,7 @@ pub fn review(interview: &mut Interview, body: &Body, samples: &Samples) -> Resu
     let is_personal =
         |word: &String| !typed.contains(word) && pages.iter().filter(|it| it.contains(word)).count() == 1;
     texts.retain(|text| constants(text).any(|word| is_personal(&word)));
-    let is_unconfirmed = |word: String| {
-        !typed.contains(&word)
-            && (answers.is_present || pages.iter().filter(|it| it.contains(&word)).count() == 2)
-    };
+    let is_unconfirmed = |word: String| !typed.contains(&word);
     let mut published = published(&body.keys["outline"]);
     published.retain(|text| constants(text).any(is_unconfirmed));
     for pointer in &body.placed {

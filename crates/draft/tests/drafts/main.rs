@@ -73,7 +73,7 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
             "of" => of = Some(if name == "above" { "2" } else { "1" }),
             "typed" => _ = answers.variants.insert(name, Answer::Personal),
             "silent" => variants.push((rest, None)),
-            "confirms" => answers.is_present = name == "all",
+            "confirms" => {}
             "hold" => _ = answers.hold.insert(name, text),
             "free" => _ = answers.free.insert(name),
             "keep" => _ = answers.keep.insert(name),

@@ -134,7 +134,7 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     requests.check_request_rules().map_err(|mistakes| super::mistaken(&args.file, &mistakes))?;
     let samples = &args.customers.samples(requests, Some(&args.template))?;
     let fetched = samples.iter().map(|_| Fetched::default()).collect();
-    let given = Answers { is_present: is_asked(output), ..args.answers()? };
+    let given = args.answers()?;
     let mut session = Session { args, output, file, requests, samples, fetched, answers: given.clone() };
     let (mut draft, mut reports) = session.draft()?;
     let (trials, tallies): (Vec<_>, Vec<_>) = loop {
