@@ -21,6 +21,7 @@ mod config;
 mod control;
 mod door;
 mod good_standing;
+mod key_count;
 mod keys;
 mod life;
 mod lookups;

@@ -1,0 +1,15 @@
+# A thief who signed while the notary was down raised no alarm
+
+**Found by** a model that read the list of known issues against the code.
+
+**How it showed.** With the notary stopped, a copy of its identity registered a signing key. After the restart, `foreign_keys_total` stayed at zero.
+
+**Cause.** The notary compared the log's count of its keys only with what the same process had seen.
+
+**Fix.** It stores the count before each registration, and compares at its start.
+
+**Cost.** One synced write for each rotation. A folder that is put back from a backup raises one false alarm.
+
+**What remains.** A notary that can write nowhere, or never starts again, raises none.
+
+**Test.** `a_thief_who_signs_while_the_notary_is_down_raises_the_alarm`, which was an expected failure.
