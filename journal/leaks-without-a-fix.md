@@ -16,7 +16,12 @@ Counting them against the login would change that by one bit, and would let any 
 
 **A notary can name other notaries, and refuse.** A client that lists 3 of 200 notaries has no other source for the rest. It
 dials only public addresses, and says nothing to one that lacks the fleet's certificate. A refusal can't be told from an
-honest overload, and a place in line is a notary's word about its own clock. These cost time, and reveal nothing.
+honest overload, and a place in line is a notary's word about its own clock. These cost time, and reveal nothing. Having each listed
+notary sign its own address wouldn't stop the dial, since a liar can sign any address as its own. The root would have to certify
+addresses, and a leased notary's isn't known to it.
+
+**Replicas can guess a tenant's name from its tag.** All notaries must compute one tag, so a salt needs a secret that they share
+and that replicas lack. They share only the log. Anything in a ticket is known to every borrower, and differs between issuers.
 
 **A notary sees whether a page had the template's layout.** After a shared session with a page that doesn't fit, the requests
 go apart, since a proxy or a stale lookup may have spoiled it. Dropping that refuses those honest borrowers, and hides

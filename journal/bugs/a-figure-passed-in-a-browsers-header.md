@@ -11,3 +11,5 @@
 **Tests.** `allowing_reads_covers_no_figure_in_a_header_unless_the_borrower_sent_it`, `a_name_may_have_digits_if_the_borrower_has_its_value_under_that_name` and `allowing_reads_covers_no_argument_of_the_templates_own`.
 
 **What remains.** A bank could read an API's or a browser's version as an amount: `known_issue_allowing_reads_covers_an_amount_that_is_spelled_as_a_version`.
+
+**Since then.** [Every such GET needs its name](allowing-reads-sent-gets-that-act.md), and one test has replaced those of spellings.

@@ -13,3 +13,5 @@
 **Tests.** `allowing_reads_covers_no_argument_of_the_templates_own` and `allowing_reads_covers_no_figure_in_a_header_unless_the_borrower_sent_it`.
 
 **What remains.** Words alone can act, and a bank may read a date or a hole as an amount. Dropping dates from `reads` would give a program a new name to allow each day, so we kept them.
+
+**Since then.** [Every such GET needs its name](allowing-reads-sent-gets-that-act.md), and one test has replaced those of spellings.

@@ -13,3 +13,5 @@ A `visit` address with arguments is never probed, and is opened once, on the bor
 **Tried and dropped.** Ending `reads` altogether would have broken every program written from the npm README. Refusing any constant in a query broke the example's own `?view=all`, and gained nothing, since a path can say as much as one word. So `/close-account` still passes under `reads`, which `known_issue_allowing_reads_covers_a_path_that_acts_without_arguments` shows. An own key such as `confirm=1` still passes like `page=1` once its body has been shown and approved.
 
 **Tests.** `crates/cli/tests/prove/approval.rs`, the last six of `crates/requests/tests/sending.rs`, and three in `crates/flow/src/tests/posts.rs`.
+
+**Since then.** [Every such GET needs its name](allowing-reads-sent-gets-that-act.md), and one test has replaced those of spellings.
