@@ -640,6 +640,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A template's sessions shut each other out at a bank that allows one connection](own-sessions-shut-each-other-out.md)
 - [At a bank that allows two connections, the survey settled on AES-256](survey-settles-on-aes-256.md)
 - [A long request on a weak link missed its handshake three times](long-request-missed-its-handshake.md)
+- [Under overload, a session gave up just after its sibling had sent a POST](sibling-gave-up-after-a-post.md)
 - [A set of pages was left with no notary, though enough served](stranded-set-of-pages.md)
 - [An eviction crossed the key exchange, and spent a login](eviction-spent-a-login.md)
 - [The trial of a bank's patience could outlast its 20 s](trial-was-not-watched.md)

@@ -134,7 +134,9 @@ fn a_posts_page_is_proved_though_stray_bytes_follow_it_unless_they_cut_it_short(
                 stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "")
             };
             prove(&format!("end={end}")).ok();
+            let kept = stage.captures().len();
             assert_eq!(prove("end=fin&cut=10").failed(1, "server")["advice"], "check_outcome");
+            assert_eq!(stage.captures().len(), kept + 1, "what came of the answer is kept");
         }
     }
 }

@@ -136,6 +136,23 @@ impl Minute {
         self.0.lock().lacks_page = true;
     }
 
+    /// The proof begins again, with none of its pages.
+    pub fn begin_again(&self) {
+        self.0.lock().lacks_page = false;
+    }
+
+    /// Whether the proof will lack a page, so that no other is worth a session.
+    pub fn lacks_page(&self) -> bool {
+        self.0.lock().lacks_page
+    }
+
+    /// What is left of the minute `now`, if a request that can't be sent again has begun it and the proof can still be made.
+    pub fn left(&self, now: Duration) -> Option<Duration> {
+        let state = self.0.lock();
+        let (began, _) = state.spent.first().filter(|_| !state.lacks_page)?;
+        (*began + Duration::from_millis(WINDOW_MS)).checked_sub(now)
+    }
+
     /// Why there could be no proof, even with an answer to this `request` if it left `now`.
     pub fn hindrance(&self, request: usize, now: Duration) -> Option<&'static str> {
         let state = self.0.lock();

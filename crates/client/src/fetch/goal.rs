@@ -7,7 +7,7 @@ use std::{
 };
 
 use blindnotary_decisions::{
-    Error,
+    Error, Kind, Party,
     login::{budget::Permit, signal::AwaitedLogin},
 };
 use blindnotary_session::Plan;
@@ -114,6 +114,15 @@ impl<'a> Goal<'a> {
             None => survey.await?,
         };
         self.plan(context, terms)
+    }
+
+    /// Fails if another of the proof's pages has failed for good, so that a further session would be in vain.
+    pub fn check_wanted(&self) -> Result<(), Error> {
+        if matches!(self, Self::Fetch { order, .. } if order.minute.is_some_and(|(it, _)| it.lacks_page())) {
+            let message = "a page wasn't fetched, since another of the template's pages had failed";
+            return Err(Error::new(Kind::Timeout, Party::Local, message).transient());
+        }
+        Ok(())
     }
 
     /// Waits until a prepared session should do its handshake.

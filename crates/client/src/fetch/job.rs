@@ -76,7 +76,9 @@ impl<'a, P: Platform> Job<'a, P> {
         let survey = || context.surveys.terms(&*context.platform, goal.target(context));
         Done::Event(match self {
             Self::Tell(event) => event,
-            Self::Permit(request) => Event::Permit(request.granted().await),
+            Self::Permit(request) => {
+                Event::Permit(request.granted().await.and_then(|permit| goal.check_wanted().map(|()| permit)))
+            }
             Self::Submission => Event::Permit(Ok(goal.submission().await)),
             Self::Rehearse => {
                 match goal {

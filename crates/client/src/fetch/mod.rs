@@ -15,7 +15,10 @@ use blindnotary_decisions::{
 use blindnotary_session::{Plan, borrower};
 use blindnotary_tls::record::MAX_PLAINTEXT;
 use blindnotary_transport::{
-    Platform, platform::along_with, request::MAX_REQUEST, server::habits::marker_room,
+    Platform,
+    platform::{along_with, on_heap},
+    request::MAX_REQUEST,
+    server::habits::marker_room,
 };
 use futures::{FutureExt, StreamExt, channel::mpsc, stream, try_join};
 
@@ -125,7 +128,18 @@ impl<'a, P: Platform> Fetch<'a, P> {
 
     /// Runs sessions until one is served, or no other may follow.
     pub async fn run(&mut self, order: &Order<'_>) -> Result<Served, Error> {
-        self.machine.fetch(self.context.platform.now(), order.demand(self.context.retry_for));
+        let served = on_heap(|| self.run_with(order, self.context.retry_for)).await;
+        // Once another of the proof's requests is spent, room is worth waiting for as long as it could be of use.
+        let left = order.minute.and_then(|(minute, _)| minute.left(self.context.platform.now()));
+        match left.filter(|_| served.as_ref().is_err_and(Error::is_refusal)) {
+            Some(left) => on_heap(|| self.run_with(order, left)).await,
+            None => served,
+        }
+    }
+
+    /// Waits for room as long as `patience`.
+    async fn run_with(&mut self, order: &Order<'_>, patience: Duration) -> Result<Served, Error> {
+        self.machine.fetch(self.context.platform.now(), order.demand(patience));
         let (lookups, wanted) = mpsc::unbounded();
         let goal = Goal::Fetch { order, lookups, was_late: false.into() };
         let hastening =

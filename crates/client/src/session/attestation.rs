@@ -80,7 +80,11 @@ impl<P: Platform> Session<'_, P> {
         }
         let (attestation, caught) = self.prove_honesty(released, Sought::of(&recording)).await?;
         self.admitted.notary.link.close().now_or_never();
-        self.order.keep(&recording, Some(&attestation), !answers[0].refuses_login());
+        self.order.keep(
+            &recording,
+            Some(&attestation),
+            !answers.first().is_some_and(|it| it.refuses_login()),
+        );
         let notary = self.admitted.notary.name.clone();
         Ok(Fetched { capture: Capture::new(recording, attestation), notary, answers, caught })
     }

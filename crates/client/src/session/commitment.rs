@@ -116,6 +116,11 @@ impl<P: Platform> Session<'_, P> {
         Ok(plaintext)
     }
 
+    /// Whether the records are sound, and hold any of a response.
+    pub(super) fn is_readable(&self, collector: &Collector, keys: &Keys) -> bool {
+        collector.open(keys).is_ok_and(|plaintext| !plaintext.data.is_empty())
+    }
+
     /// Sees an unfinished response through, to learn what the next session must wait for.
     pub(super) async fn read_on(
         &self,

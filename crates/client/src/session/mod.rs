@@ -84,7 +84,18 @@ impl<'a, P: Platform> Session<'a, P> {
         let released =
             on_heap(|| self.release(sent, &response.collector, &binding, (&ending, has_waited))).await?;
         let opened = self.open(&response.collector, &released, &sending.pipeline, ending.end());
-        let (contents, passed) = opened.map_err(|error| ending.blame(error))?;
+        let (contents, passed) = match opened {
+            Ok(opened) => opened,
+            // It gives no proof, but is all that the borrower will ever have of the server's answer.
+            Err(error) if !self.order.repeatable && self.is_readable(&response.collector, &released.keys) => {
+                self.order.minute.inspect(|(minute, _)| minute.lose_page());
+                let recording =
+                    recording(&released, binding, records, response.hang_up(), &self.context.roots);
+                _ = on_heap(|| self.attest(released, recording, Vec::new())).await;
+                return Err(ending.blame(error));
+            }
+            Err(error) => return Err(ending.blame(error)),
+        };
 
         // Have it attested, if it is the page or can't be had again.
         let (answers, redirect) = match contents {

@@ -170,6 +170,7 @@ pub async fn prove<P: Platform>(
                     context.report(Progress::Retrying { cause: &error });
                     stats.setbacks.push(error);
                     run = begin(std::mem::take(&mut run.attempts));
+                    minute.begin_again();
                     sessions.open_again();
                 }
             }

@@ -13,6 +13,9 @@ use crate::{
     login::retry::Setback,
 };
 
+/// For how long after a refusal for the log a busy notary is put down to that too.
+const LOG_BLAMED_FOR: Duration = Duration::from_secs(15);
+
 /// The notaries that could serve one request, and what has gone wrong at them so far.
 pub struct Roster {
     pub(super) root: RootKey,
@@ -28,13 +31,15 @@ pub struct Roster {
     last_failure: Option<Error>,
     /// The last refusal with a hint, whether of a session, a spare or a lookup.
     pub(super) last_refusal: Option<Error>,
+    /// When it came.
+    refused_at: Duration,
 }
 
 impl Roster {
     /// For the fleet under `root`. Notaries that are caught cheating are noted in `memory`.
     pub fn new(root: RootKey, chooser: Chooser, memory: Memory) -> Self {
-        let (siblings, refusals, silences, last_failure, last_refusal) = Default::default();
-        Self { root, chooser, memory, siblings, refusals, silences, last_failure, last_refusal }
+        let (siblings, refusals, silences, last_failure, last_refusal, refused_at) = Default::default();
+        Self { root, chooser, memory, siblings, refusals, silences, last_failure, last_refusal, refused_at }
     }
 
     /// Begins the borrower's wait, with nothing held against any notary that a cold start wouldn't know.
@@ -102,9 +107,10 @@ impl Roster {
         }
         self.refusals += 1;
         let error = error.refused_for(self.chooser.refused(&peer.address, refusal, at));
-        // Notaries fill up once the log is down, so that stays the cause.
-        if party == Party::Log || self.last_refusal.as_ref().is_none_or(|last| last.party() != Party::Log) {
-            self.last_refusal = Some(error.clone());
+        // Notaries fill up once the log is down, so that stays the cause for a while.
+        let blames_log = |last: &Error| last.party() == Party::Log && at < self.refused_at + LOG_BLAMED_FOR;
+        if party == Party::Log || !self.last_refusal.as_ref().is_some_and(blames_log) {
+            (self.last_refusal, self.refused_at) = (Some(error.clone()), at);
         }
         error
     }
@@ -114,5 +120,20 @@ impl Roster {
         let refusal = self.last_refusal.as_ref().filter(|_| why == GiveUp::NoRoom);
         let none = || Error::new(Kind::Unreachable, Party::Notary, "no other notary is known");
         refusal.or(self.last_failure.as_ref()).cloned().unwrap_or_else(none)
+    }
+}
+
+#[test]
+fn a_busy_fleet_is_blamed_on_the_log_only_soon_after_a_refusal_for_the_log() {
+    let (root, memory) = (blindnotary_trust::testing::Fleet::new().root.key(), Memory::default());
+    let mut roster = Roster::new(root, Chooser::fixed(&[], memory.clone(), Duration::ZERO), memory);
+    for (reason, seconds, party) in [
+        (Reason::LogUnavailable, 0, Party::Log),
+        (Reason::Busy, 5, Party::Log),
+        (Reason::Busy, 45, Party::Notary),
+    ] {
+        let refusal = Refusal { reason, retry_after_ms: Some(1000), others: Vec::new(), place: None };
+        roster.note_refusal(&Peer::default(), &refusal, Duration::from_secs(seconds));
+        assert_eq!(roster.explain(GiveUp::NoRoom).party(), party);
     }
 }
