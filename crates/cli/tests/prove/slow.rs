@@ -116,6 +116,29 @@ async fn a_server_that_has_been_seen_to_wait_is_dialled_sooner_and_gets_its_fini
     assert!(was_held_back && (SERVERS_PATIENCE..has_shown).contains(&wait), "the bank waited {wait:?}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_set_up_that_outlasts_the_longest_trial_hangs_up_on_its_server_and_goes_on() {
+    let (stage, byte_time) = (Stage::new(1, &[]), Duration::from_micros(50));
+    let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", |world| world.lines[0].held = true);
+    puppet.change(|world| world.notary_dials = Some(1));
+    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+    show.until("the bank's answers", |world| world.has("handshake") && world.answers >= 2).await;
+    // The link stops well before the set-up's steps are over.
+    let limit = LONGEST_TRIAL.div_duration_f64(byte_time) as usize + FRAMES;
+    puppet.change(|world| {
+        world.byte_time = byte_time;
+        (world.lines[0].held, world.lines[0].allowance) = (false, Some(limit));
+    });
+    show.until("the first connection's end", |world| world.hung_up.len() >= 2).await;
+    puppet.change(|world| {
+        world.byte_time = Duration::ZERO;
+        (world.lines[0].held, world.lines[0].allowance) = (false, None);
+    });
+    let proved = show.finish().await.unwrap();
+    stage.assert_shows_balance(&proved);
+    assert_eq!(proved.stats.attempts, 1);
+}
+
 /// Proves a long `request` of a login that has `lost` sessions, at a bank that allows 21 s. The link halves at the key exchange.
 /// Returns how many sessions that took.
 async fn prove_on_a_halving_link(stage: &Stage, request: Request, lost: u32) -> u32 {

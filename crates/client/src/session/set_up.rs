@@ -11,14 +11,14 @@ use blindnotary_decisions::Error;
 use blindnotary_session::{Plan, borrower};
 use blindnotary_transport::{
     Platform,
-    platform::{along_with, on_heap, output, race},
+    platform::{along_with, on_heap, output, race, within},
     server::{Greeting, Said, Server},
 };
 use futures::future::maybe_done;
 
 use super::{
     gauge::{Course, Gauge},
-    patience,
+    patience::{self, LONGEST_TRIAL},
     ready::Ready,
 };
 use crate::{
@@ -88,6 +88,14 @@ pub enum Sequel<'a, P: Platform> {
     Dial,
     /// It is dialled now, and has been seen to wait long enough in the middle of a handshake.
     DialPatient,
+}
+
+/// Keeps a trial of the server's `patience` going, and never ends.
+fn looks_at(patience: &mut impl FnMut() -> Duration) -> impl Future<Output = ()> {
+    poll_fn(|_| {
+        patience();
+        Poll::Pending
+    })
 }
 
 impl<P: Platform> Admitted<P> {
@@ -180,10 +188,7 @@ impl<P: Platform> Admitted<P> {
         }
         let notary = &self.notary;
         // That can take megabytes, and so outlast the trial.
-        let looks = poll_fn(|_| {
-            patience();
-            Poll::<()>::Pending
-        });
+        let looks = looks_at(&mut patience);
         let mut prepared =
             along_with(self.gauged(context, &mut gauge, prepared.hasten(&mut notary.link.clone())), looks)
                 .await?;
@@ -237,20 +242,22 @@ impl<P: Platform> Admitted<P> {
                 pending().await
             }
         };
-        race(fails, set_up.as_mut()).await;
+        // A notary whose link is full may keep the set-up waiting for longer than a server should be.
+        let is_late = within(&*context.platform, LONGEST_TRIAL, race(fails, set_up.as_mut())).await.is_none();
         let said = match set_up.as_mut().output_mut() {
-            None => Some(output(greeting.as_mut()).await?),
+            None if !is_late => Some(output(greeting.as_mut()).await?),
             Some(Ok((prepared, gauge))) if self.course(prepared, gauge) == Course::CarryOn => {
                 Some(self.notary.beside(Phase::DIAL, output(greeting.as_mut())).await?)
             }
             _ => None,
         };
-        let (prepared, gauge) = output(set_up).await?;
         if let Some(said) = said {
-            return Ok((Sequel::Greeted(said.into()), prepared));
+            return Ok((Sequel::Greeted(said.into()), output(set_up).await?.0));
         }
         let greeting = tries_patience.then_some(greeting);
-        let patience = patience::try_out(async move { Some(output(greeting?.as_mut()).await.ok()?.ok()?.0) });
+        let mut patience =
+            patience::try_out(async move { Some(output(greeting?.as_mut()).await.ok()?.ok()?.0) });
+        let (prepared, gauge) = along_with(output(set_up), looks_at(&mut patience)).await?;
         on_heap(|| self.download_ahead(context, prepared, gauge, patience)).await
     }
 }
