@@ -28,6 +28,9 @@ pub fn binary() -> io::Result<PathBuf> {
     found.ok_or_else(|| io::Error::other("blindnotary is not built in this profile; build with --workspace"))
 }
 
+/// More than any machine's cores can fill, so that the link limits only tests that set another rate.
+const LOOPBACK_RATE: &str = "bandwidth_mbit = 1000000";
+
 /// The shape of a cluster.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -121,6 +124,7 @@ impl Cluster {
             "--replicas",
             &options.replicas.to_string(),
         ]);
+        command.args(["--notary-setting", LOOPBACK_RATE]);
         command.args(options.notary_settings.iter().flat_map(|setting| ["--notary-setting", setting]));
         command.args(&options.flags);
         let mut cluster = Self { supervisor: spawn(command, &log)?, binary, nodes: Vec::new(), dir };

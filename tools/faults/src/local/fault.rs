@@ -97,7 +97,7 @@ pub enum Grey {
 pub enum Reach {
     /// Every node of the leader's region is cut off.
     LoseRegion,
-    /// The notaries' links are their only limit, and a burst comes.
+    /// The notaries' links are their only limit, and a burst comes: once with no rate stated, and once with one ten times too high.
     FullLinks,
     /// A notary's link falls to 2 Mbit/s.
     SlowNotary,

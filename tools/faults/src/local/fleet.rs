@@ -46,8 +46,8 @@ pub(super) struct Testbed {
     pub notaries: Vec<String>,
     pub relays: Vec<String>,
     pub regions: Regions,
-    /// The most sessions that a notary is set to hold.
-    seats: Option<NonZeroU32>,
+    /// What a notary was set to at the start.
+    first_settings: NotaryConfig,
     /// The previous release's program, and the nodes that run it.
     pub previous: Option<PathBuf>,
     outdated: HashSet<String>,
@@ -77,7 +77,7 @@ impl Testbed {
             notaries: names("notary"),
             relays: names("relay"),
             regions,
-            seats: NotaryConfig::load(cluster.node("notary-0").config())?.max_sessions,
+            first_settings: NotaryConfig::load(cluster.node("notary-0").config())?,
             root: FleetDir::load(cluster.dir())?.root,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
             cluster,
@@ -183,12 +183,21 @@ impl Testbed {
         self.await_health().map(drop)
     }
 
-    /// Restarts the notaries in turn, with their limit on sessions or without.
-    pub fn limit_seats(&mut self, limited: bool) -> Result<()> {
+    /// Restarts the notaries in turn, with no limit on sessions, and with this `bandwidth_mbit` or none.
+    pub fn limit_only_links(&mut self, stated_mbit: Option<NonZeroU32>) -> Result<()> {
+        self.set_limits(None, stated_mbit)
+    }
+
+    /// Restarts the notaries in turn, with the limits that they began with.
+    pub fn restore_limits(&mut self) -> Result<()> {
+        self.set_limits(self.first_settings.max_sessions, self.first_settings.bandwidth_mbit)
+    }
+
+    fn set_limits(&mut self, sessions: Option<NonZeroU32>, mbit: Option<NonZeroU32>) -> Result<()> {
         for name in self.notaries.clone() {
             let path = self.cluster.node(&name).config();
             let mut config = NotaryConfig::load(path)?;
-            config.max_sessions = self.seats.filter(|_| limited);
+            (config.max_sessions, config.bandwidth_mbit) = (sessions, mbit);
             fs::write(path, config.to_toml())?;
             self.restart_gently(&name)?;
         }

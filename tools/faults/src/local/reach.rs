@@ -1,5 +1,6 @@
 //! Faults that put notaries and relays out of borrowers' reach, wholly or nearly.
 
+use std::num::NonZeroU32;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const SICK_MBIT: f64 = 2.0;
 const LONGER: Duration = Duration::from_secs(6);
 /// The Mbit/s of link for each borrower a second that leave it half used. Over half of the banks need 15 MB a proof.
 const HALF_USED_MBIT: f64 = 160.0;
+/// By what factor a wrong `bandwidth_mbit` is too high.
+const OVERSTATED: f64 = 10.0;
 /// How soon after a burst on full links the waits must be usual again.
 const RECOVERY_FROM_BURST: Duration = Duration::from_secs(20);
 /// How many seconds' worth of borrowers come at once in that burst.
@@ -31,7 +34,10 @@ pub(super) fn inflict(saboteur: &mut Saboteur<'_>, fault: Reach) -> Result<()> {
         Reach::LoseRegion => {
             [Kind::Get, Kind::Post].into_iter().try_for_each(|kind| lose_region(saboteur, kind))
         }
-        Reach::FullLinks => full_links(saboteur),
+        Reach::FullLinks => {
+            [None, Some(OVERSTATED)].into_iter().try_for_each(|factor| full_links(saboteur, factor))?;
+            saboteur.fleet.restore_limits()
+        }
         Reach::SlowNotary => {
             let names = saboteur.choose(Victim::Notary);
             slow(saboteur, &names)
@@ -89,18 +95,19 @@ fn hold_at(saboteur: &Saboteur<'_>, kind: Kind, is_meant: impl Fn(&str) -> bool)
 }
 
 /// Makes the notaries' links their only limit, sends a burst, and then keeps them so while the waits are judged.
-fn full_links(saboteur: &mut Saboteur<'_>) -> Result<()> {
+/// The notaries are told of no rate, or of one that is too high by a `factor`.
+fn full_links(saboteur: &mut Saboteur<'_>, factor: Option<f64>) -> Result<()> {
     let notaries = saboteur.fleet.notaries.clone();
     let rate = saboteur.load.rate();
-    saboteur.fleet.limit_seats(false)?;
-    limit(saboteur, &notaries, HALF_USED_MBIT * rate as f64 / notaries.len() as f64)?;
+    let mbit = HALF_USED_MBIT * rate as f64 / notaries.len() as f64;
+    saboteur.fleet.limit_only_links(factor.and_then(|factor| NonZeroU32::new((factor * mbit) as u32)))?;
+    limit(saboteur, &notaries, mbit)?;
     let from = saboteur.load.now();
     saboteur.load.crowd(BURST_SECONDS * rate);
     sleep(RECOVERY_FROM_BURST.saturating_sub(Duration::from_millis(saboteur.load.now() - from)));
     saboteur.load.note(&saboteur.what, from, Effect::Overload);
     saboteur.endure_longer(Effect::Loss, LONGER);
-    limit(saboteur, &notaries, f64::INFINITY)?;
-    saboteur.fleet.limit_seats(true)
+    limit(saboteur, &notaries, f64::INFINITY)
 }
 
 fn slow(saboteur: &mut Saboteur<'_>, names: &[String]) -> Result<()> {

@@ -21,8 +21,6 @@ use crate::failure::{Failure, Party};
 const NAME: &str = "local-cluster";
 /// Present from the first key until the log has been created, so that an interrupted start is finished later.
 const FOUNDING_FILE: &str = ".founding";
-/// More than any machine's cores can fill.
-const LOOPBACK_MBIT: i64 = 1_000_000;
 const DEFAULT_NOTARIES: usize = 2;
 const DEFAULT_REPLICAS: usize = 3;
 
@@ -207,7 +205,6 @@ impl Members {
                 let placement = Placement { region: plan.region(index), ..placement };
                 self.authority.enroll(&name, Member::Notary(placement, None), None)?;
                 settings.entry("threads").or_insert((share as i64).into());
-                settings.entry("bandwidth_mbit").or_insert(LOOPBACK_MBIT.into());
                 names.push(name);
             }
             amend(&config_path(self.dir(), &names[index]), settings)?;
