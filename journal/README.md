@@ -220,7 +220,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The fleet at full size](fleet-at-full-size.md) | Replaced in part, by [fleet-side-by-side.md](fleet-side-by-side.md) |
 | [Tenants' shares of the whole fleet](fleet-wide-shares.md) | Current, and [model-reviewed](reviews/shares-archive-and-monitor.md) |
 | [The date rides on the append](date-on-the-append.md) | Current |
-| [A ceiling on downloads, from their total](link-ceiling.md) | Current |
+| [A ceiling on downloads, from their total](link-ceiling.md) | Replaced in part, by [link-pauses.md](link-pauses.md) |
+| [Pausing downloads on a full link](link-pauses.md) | Current |
 | [The sessions that a lost region takes with it](a-lost-regions-sessions.md) | Current |
 | [Two builds at full size, on the same machines](fleet-side-by-side.md) | Current |
 | [A notary's time outside the arithmetic](around-the-arithmetic.md) | Current |

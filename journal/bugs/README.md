@@ -24,7 +24,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | With Rust 1.95, an app's module is 0.4% over its target of 2.5 MB | Build it with 1.96 | [More](module-outgrew-its-target.md) |
 | Some borrowers with under 1 Mbit/s fail | Use a faster link | |
 | A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [More](sick-relay-over-five-seconds.md) |
-| A notary whose `bandwidth_mbit` is far too high admits a whole burst, so others wait up to 32 s and a bank up to 28 s. The fault `full-links` has that setting, and can end in `BROKEN` | Set it to what the link really sends | [More](../promises-checked-0.6.0.md#the-failures) |
+| Unless `bandwidth_mbit` is right, a flood's first sessions on a narrow link take minutes. Where its buffer holds one packet, some are lost | Set it to what the link really sends | [More](../link-pauses.md) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |
 
 ### The log
@@ -685,6 +685,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Bunched acknowledgements hid a link that had slowed](bunched-acknowledgements-hide-a-full-link.md)
 - [A proof that started before its login failed as busy where others were served](early-start-starved.md)
 - [A flood gets a small tenant at its own address refused](flood-crowds-out-a-tenant-at-its-address.md)
+- [A flood on a narrow link lost the sessions that it had admitted](narrow-link-lost-admitted-sessions.md)
 - [A flood's first sessions overfill a narrow link (partly open)](flood-overfills-a-narrow-link.md)
 - [A flood of short sessions took the whole reserve](flood-takes-the-reserve.md)
 - [One tenant's lookups could keep out everyone else's](lookups-without-a-share.md)

@@ -1,6 +1,6 @@
 # A flood's first sessions overfill a narrow link (partly open)
 
-The latest figures are [here](../link-discovery-restored.md).
+The latest figures are [here](../link-pauses.md).
 
 **Found by** the simulation of a notary's link.
 

@@ -44,7 +44,7 @@ pub struct NotaryConfig {
     /// The most sessions at once, counting hellos that wait. By default 8,192, or fewer if the limit on open files is low.
     pub max_sessions: Option<NonZeroU32>,
     /// The Mbit/s that the node's link can send. Without it, the node finds its link full only by overfilling it, and
-    /// sessions in a flood are slower. See journal/link-window.md.
+    /// sessions in a flood are slower. See docs/spec/notary.md.
     pub bandwidth_mbit: Option<NonZeroU32>,
     /// How often the signing key is replaced. By default, hourly.
     pub rotate_every_s: Option<NonZeroU32>,

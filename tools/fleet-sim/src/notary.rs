@@ -40,6 +40,8 @@ pub(crate) enum Event {
     Tick,
     Computed,
     Delivered,
+    /// A session that was paused looks again.
+    Retry,
     Heartbeat,
     /// Its commitment has come.
     Committed,
@@ -273,6 +275,7 @@ impl Notary {
                 agenda.after(HEARTBEAT, self.event(slot, Event::Heartbeat));
             }
             Event::Heartbeat | Event::Tick => {}
+            Event::Retry => self.go_on(slot, agenda),
             Event::Committed => {
                 // The pause ends with the first receipts, which are those that it held up.
                 let append = |start: Duration| {
@@ -302,6 +305,7 @@ impl Notary {
                 agenda
                     .after(path.own_time + path.round_trip * round_trips, self.event(slot, Event::Committed));
             }
+            _ if self.admission.is_paused(slot) => agenda.after(HEARTBEAT, self.event(slot, Event::Retry)),
             _ => {
                 let is_heavy = self.admission.is_heavy(&self.sessions[&slot].tenant);
                 self.runnable

@@ -34,6 +34,8 @@ struct World {
     spread: Option<f64>,
     /// How many shares of a full link a download gets in its first second, as when TCP probes for room.
     favour: f64,
+    /// Whether borrowers dial their servers only once the rest would take 9 s at their mean pace, as real ones do.
+    dials_late: bool,
     seed: u64,
 }
 
@@ -47,6 +49,7 @@ const CALM: World = World {
     bunch: 1,
     spread: None,
     favour: 1.0,
+    dials_late: false,
     seed: 1,
 };
 
@@ -59,6 +62,9 @@ struct Second {
     waits: Vec<f64>,
     /// The longest of those times, less its wait in line.
     longest_session: f64,
+    /// The longest that a server waited for one of them.
+    longest_handshake: f64,
+    most_paused: usize,
     most_held: usize,
     sick: bool,
 }
@@ -70,6 +76,7 @@ struct Session {
     delivered: f64,
     came: u32,
     began: u32,
+    dialled: Option<u32>,
 }
 
 impl Session {
@@ -89,7 +96,7 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
     let cost = cost(2048);
     let mut luck = 0.0;
     for tick in 0..seconds as u32 * 100 {
-        let World { link_mbit, arrivals, poor, usual, jitter, bunch, spread, favour, .. } =
+        let World { link_mbit, arrivals, poor, usual, jitter, bunch, spread, favour, dials_late, .. } =
             world(tick as usize / 100);
         if tick % 100 == 0 {
             luck = rng.random_range(-1.0..1.0);
@@ -106,13 +113,19 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
                 Order::Start => {
                     let (own_rate, came) = hellos[&slot];
                     let luck = [spread.map_or(1.0, |spread| spread.powf(rng.random_range(-1.0..1.0))), 1.0];
-                    sessions.insert(slot, Session { own_rate, luck, delivered: 0.0, came, began: tick });
+                    sessions.insert(
+                        slot,
+                        Session { own_rate, luck, delivered: 0.0, came, began: tick, dialled: None },
+                    );
                 }
                 Order::Refuse(_) => second.refused += 1.0,
                 Order::Evict => second.shed += 1,
             }
         }
-        let mut running: Vec<_> = sessions.values_mut().collect();
+        let paused = sessions.keys().filter(|slot| ledger.is_paused(**slot)).count();
+        second.most_paused = second.most_paused.max(paused);
+        let sending = sessions.iter_mut().filter(|(slot, _)| !ledger.is_paused(**slot));
+        let mut running: Vec<_> = sending.map(|(_, session)| session).collect();
         for session in running.iter_mut().filter(|it| spread.is_some() && (tick - it.began) % 100 == 0) {
             session.luck[1] = rng.random_range(0.67..1.33);
         }
@@ -134,10 +147,15 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
                 ledger
                     .progress(slot, Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring });
             }
-            if session.delivered > SET_UP * cost.traffic as f64 {
+            let done = session.delivered / cost.traffic as f64;
+            let seconds_left = f64::from(tick - session.began) / 100.0 * (1.0 / done - 1.0);
+            if done > SET_UP && (!dials_late || seconds_left <= 9.0) {
                 ledger.wake(slot);
+                session.dialled.get_or_insert(tick);
             }
             if !transferring {
+                let handshake = f64::from(tick - session.dialled.unwrap_or(tick)) / 100.0;
+                second.longest_handshake = second.longest_handshake.max(handshake);
                 ledger.shrink(slot, Duration::from_millis(40));
                 ledger.leave(slot);
                 if session.own_rate == usual {
@@ -365,8 +383,7 @@ fn known_issue_a_floods_first_sessions_overfill_a_narrow_link() {
 }
 
 #[test]
-#[should_panic(expected = "no session met the handshake's deadline")]
-fn known_issue_a_flood_on_an_unstated_link_of_five_mbit_loses_every_session() {
+fn a_flood_on_an_unstated_link_of_five_mbit_meets_the_handshakes_deadline() {
     let has_timely_session = |is_stated| {
         let history = simulate(200, |_| World { link_mbit: 5.0, arrivals: 30.0, is_stated, ..CALM });
         history
@@ -375,6 +392,40 @@ fn known_issue_a_flood_on_an_unstated_link_of_five_mbit_loses_every_session() {
     };
     assert!(has_timely_session(true));
     assert!(has_timely_session(false), "no session met the handshake's deadline");
+}
+
+#[test]
+fn a_flood_on_a_narrow_link_meets_the_deadlines_and_keeps_it_full_whatever_rate_is_stated() {
+    let worlds = [(1, 1.0, 1, 0.0), (2, 6.0, 2, 0.0), (3, 3.0, 1, 0.15), (4, 1.0, 2, 0.15)]
+        .map(|(seed, favour, bunch, jitter)| World { seed, favour, bunch, jitter, dials_late: true, ..CALM });
+    for (link_mbit, world) in [5.0, 20.0, 100.0].into_iter().flat_map(|mbit| worlds.map(|it| (mbit, it))) {
+        for stated in [0.0, 1.0, 10.0] {
+            let history = simulate(240, |second| match second {
+                0 => World { link_mbit: stated * link_mbit, is_stated: stated > 0.0, ..world },
+                _ => World { link_mbit, arrivals: 12.0, ..world },
+            });
+            let handshake = history.iter().map(|second| second.longest_handshake).fold(0.0, f64::max);
+            let (goodput, session) = (goodput(&history), longest_session(&history));
+            assert!(
+                handshake < 25.0 && session < 180.0 && goodput > 0.85 * link_mbit,
+                "{handshake} s, {session} s, {goodput} of {link_mbit}, stated {stated} times, seed {}",
+                world.seed
+            );
+        }
+    }
+}
+
+#[test]
+fn downloads_are_paused_on_a_full_link_and_only_briefly_where_borrowers_are_slow_by_themselves() {
+    let seconds_with_pauses = |link_mbit, arrivals, usual| {
+        let history = simulate(120, |_| World { link_mbit, arrivals, usual, dials_late: true, ..CALM });
+        history.iter().filter(|second| second.most_paused > 0).count()
+    };
+    assert!(seconds_with_pauses(5.0, 12.0, HOME) > 15);
+    for (arrivals, usual) in [(0.3, POOR), (4.0, POOR), (8.0, 4.0 * POOR), (12.0, HOME)] {
+        let seconds = seconds_with_pauses(10_000.0, arrivals, usual);
+        assert!(seconds <= 12, "{seconds} s with {arrivals} a second at {usual}");
+    }
 }
 
 #[test]
@@ -531,13 +582,16 @@ fn refused_beside_quitters(tenant: &str, patience: u32) -> usize {
         ledger.serve();
         for (slot, order) in ledger.take_orders() {
             match order {
-                Order::Start => _ = began.insert(slot, tick),
+                Order::Start => _ = began.insert(slot, (tick, 0.0)),
                 _ => refused += usize::from(!quits[&slot] && tick >= 3000),
             }
         }
-        began.retain(|&slot, began| {
+        began.retain(|&slot, (began, bytes)| {
             let (age, is_quitter) = (tick - *began, quits[&slot]);
-            let bytes = (age * TICK).as_secs_f64() * if is_quitter { POOR } else { HOME / 4.0 };
+            if age > 0 && !ledger.is_paused(slot) {
+                *bytes += TICK.as_secs_f64() * if is_quitter { POOR } else { HOME / 4.0 };
+            }
+            let bytes = *bytes;
             let transferring = bytes < cost(2048).traffic as f64;
             if age % 25 == 0 || !transferring {
                 let delivered = bytes as u64 / ACK_STEP * ACK_STEP;

@@ -31,7 +31,7 @@ use crate::losses::Losses;
 use crate::metrics::{DISCONNECTED, Metrics};
 use crate::room::{Booking, Room};
 use crate::tenant_metrics::TenantCounters;
-use crate::transport::{Line, Link, farewell, nudge};
+use crate::transport::{Line, Link, farewell, nudge, throttle};
 
 /// How long an append may take before the borrower is told that the log is away.
 const LATE_APPEND: Duration = Duration::from_secs(9);
@@ -123,7 +123,10 @@ impl Session {
         self.services.metrics.admitted.inc();
         self.usage.admitted.inc();
         self.link.send_message(Message::Admitted(self.admitted.id, place));
+        // A burst would otherwise be admitted whole before the first tick.
+        self.report_progress(true);
         let outcome = self.notarize(offer).await;
+        throttle(&self.link, false);
         let session = self.admitted.id;
         let tenant = &*self.admitted.tenant;
         let phase = self.phase.label();
@@ -175,8 +178,9 @@ impl Session {
             prepared.start_resting(&mut link, || rests.store(true, Ordering::Relaxed)).await
         };
         let started = self.compute(Phase::Prepared, start).await?;
-        services.room.lock().wake(self.admitted.booking.slot);
         self.report_progress(true);
+        services.room.lock().wake(self.admitted.booking.slot);
+        throttle(&self.link, false);
         let dating = self.dating.clone();
         let handshake =
             |mut link| async move { started.handshake(&mut link, async { dating.now_ms() }).await };
@@ -308,7 +312,9 @@ impl Session {
             }
             let mut give_notice = |why| _ = ending.get_or_insert((why, Instant::now() + HEARTBEAT + NOTICE));
             let mut traffic = self.link.traffic();
-            traffic.waiting &= !self.stopwatch.is_queued();
+            let is_paused = self.services.room.lock().is_paused(self.admitted.booking.slot);
+            throttle(&self.link, is_paused);
+            traffic.waiting &= !self.stopwatch.is_queued() && !(is_paused && traffic.queued > 0);
             let behind = pace.is_behind(HEARTBEAT, traffic);
             nudge(&self.link);
             match self.phase {

@@ -25,6 +25,9 @@ use crate::compute::Turn;
 /// How long a last message may take to leave.
 const FAREWELL_TIME: Duration = Duration::from_secs(3);
 
+/// The bytes that a paused link sends in place of a heartbeat. A borrower takes so few for a notary that is busy.
+const TRICKLE: usize = 64;
+
 /// The notary's end of a borrower's connection.
 pub(crate) type Link = Connection<Compat<Frames>>;
 
@@ -35,6 +38,13 @@ pub(crate) struct Line(pub Link, pub Turn);
 pub(crate) fn nudge(link: &Link) {
     if let Some(reader) = link.with_stream(|frames| frames.get_mut().oversleeper()) {
         reader.wake();
+    }
+}
+
+/// While it `is_paused`, a link sends only a few bytes for each call, which show its borrower that the notary lives.
+pub(crate) fn throttle(link: &Link, is_paused: bool) {
+    if let Some(writer) = link.with_stream(|frames| frames.get_mut().allow(is_paused.then_some(TRICKLE))) {
+        writer.wake();
     }
 }
 

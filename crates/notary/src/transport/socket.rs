@@ -212,11 +212,20 @@ pub(crate) struct Frames {
     awaited: usize,
     /// A reader that sleeps on the strength of that, and whether it already did at the last nudge.
     sleeper: Option<(Waker, bool)>,
+    /// How many more bytes may be written, if that is limited, and the writer that waits for more.
+    allowance: Option<usize>,
+    writer: Option<Waker>,
 }
 
 impl Frames {
     pub(super) fn new(stream: TlsStream<Carrier>, due: Due) -> Self {
-        Self { stream, due, awaited: 0, sleeper: None }
+        Self { stream, due, awaited: 0, sleeper: None, allowance: None, writer: None }
+    }
+
+    /// Sets how many more bytes may be written, if that is limited. Returns any writer that has been waiting for this.
+    pub(super) fn allow(&mut self, bytes: Option<usize>) -> Option<Waker> {
+        self.allowance = bytes;
+        self.writer.take()
     }
 
     pub(super) fn awaits(&mut self, bytes: usize) {
@@ -249,7 +258,16 @@ impl AsyncRead for Frames {
 
 impl AsyncWrite for Frames {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, buf)
+        let Some(allowance) = self.allowance else { return Pin::new(&mut self.stream).poll_write(cx, buf) };
+        if allowance == 0 {
+            // The cork would hold back what was allowed.
+            self.writer = Some(cx.waker().clone());
+            ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
+            return Poll::Pending;
+        }
+        let written = ready!(Pin::new(&mut self.stream).poll_write(cx, &buf[..buf.len().min(allowance)]))?;
+        self.allowance = Some(allowance - written);
+        Poll::Ready(Ok(written))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
