@@ -57,10 +57,10 @@ The last build that we measured follows, with the goodput and the bank's longest
 |---|---|---|---|---|
 | 5, none | 1,500 | 0/18, 93%, **29 s** | **1/19**, 90%, **28 s** | Unfinished |
 | 5, 5 | | 0/8, 94%, 8 s | 0/8, 95%, 9 s | |
-| 5, 50 | | 0/13, 95%, **24 s** | 0/11, 95%, **21 s** | Unfinished |
-| 20, none | | 0/32, 93%, 15 s | **1/39**, 93%, **26 s** | Unfinished |
+| 5, 50 | | 0/13, 95%, **24 s** | 0/11, 95%, **21 s** | 0/10, 94%, 20 s |
+| 20, none | | 0/32, 93%, 15 s | **1/39**, 93%, **26 s** | 0/34, 95%, 18 s |
 | 20, 20 | | 0/32, 93%, 7 s | 0/32, 95%, 4 s | |
-| 20, 200 | | 0/31, 92%, 18 s | 0/32, 95%, 20 s | Unfinished |
+| 20, 200 | | 0/31, 92%, 18 s | 0/32, 95%, 20 s | 0/32, 95%, 18 s |
 | 100, none | | **2/43**, **24%**, 20 s† | 0/161, 94%, 15 s | |
 | 100, 100 | | **4/55**, **29%**, 13 s† | 0/158, 94%, 4 s | |
 | 100, 1,000 | | **44/83**, **31%**, **28 s**† | 0/157, 94%, 8 s | |
@@ -75,6 +75,8 @@ The last build that we measured follows, with the goodput and the bank's longest
 | 100, 1,000 | | **41/76**, **21%**, **27 s**† | **5/181**, 95%, **26 s** | |
 
 † The cores were starved, so that notaries lost their log, or even a true rate filled only a third of the link.
+
+`faults run --only full-links --rate 1 --seed 1`, run once on that build, kept every promise. Its crowds met 61 refusals, and its longest wait at a bank was 21 s.
 
 ## What is still missed
 

@@ -314,7 +314,7 @@ impl Session {
             let mut traffic = self.link.traffic();
             let is_paused = self.services.room.lock().is_paused(self.admitted.booking.slot);
             throttle(&self.link, is_paused);
-            traffic.waiting &= !self.stopwatch.is_queued() && !(is_paused && traffic.queued > 0);
+            traffic.waiting &= !(self.stopwatch.is_queued() || is_paused && traffic.queued > 0);
             let behind = pace.is_behind(HEARTBEAT, traffic);
             nudge(&self.link);
             match self.phase {
