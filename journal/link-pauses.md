@@ -55,7 +55,7 @@ The last build that we measured follows, with the goodput and the bank's longest
 
 | Mbit/s, stated | Packets | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|---|
-| 5, none | 1,500 | 0/18, 93%, **29 s** | **1/19**, 90%, **28 s** | Unfinished |
+| 5, none | 1,500 | 0/18, 93%, **29 s** | **1/19**, 90%, **28 s** | **2/20**, 85%, **27 s** |
 | 5, 5 | | 0/8, 94%, 8 s | 0/8, 95%, 9 s | |
 | 5, 50 | | 0/13, 95%, **24 s** | 0/11, 95%, **21 s** | 0/10, 94%, 20 s |
 | 20, none | | 0/32, 93%, 15 s | **1/39**, 93%, **26 s** | 0/34, 95%, 18 s |
