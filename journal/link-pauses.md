@@ -81,8 +81,8 @@ The last build that we measured follows, with the goodput and the bank's longest
 ## What is still missed
 
 - **Single sessions at 1,500 bytes** still meet the handshake's deadline at 20 Mbit/s or less, which is over 1% of so few. They probably reach the handshake during the search, and then share the link with the other urgent ones.
-- **The search overshoots,** to as many as 19 downloads on 5 Mbit/s, of which the last takes 180 s. The first totals are too noisy.
-- **A bank's connection can last 29 s.** We didn't trace those. The bank is dialled with the hello, so the waits in the queue and for the notary's first flight probably come on top of the trial.
+- **The search overshoots,** to as many as 20 downloads on 5 Mbit/s, of which the last takes 180 s. The first totals are too noisy.
+- **A bank's connection can last until its own 30 s.** We didn't trace those. The bank is dialled with the hello, so the waits in the queue and for the notary's first flight probably come on top of the trial.
 - **With 64 kB packets, 5 and 20 Mbit/s miss the goodput even at the true rate.** One flow gets only 2.4 Mbit/s through a buffer of one packet, and the fewer we run, the emptier the link. That is the price of losing fewer.
 - **Not measured again:** a burst, slow or silent borrowers on real TCP, failover from a frozen notary, and the delay to a new notary's first burst, which we estimate at half a second. Most cases had fewer than three runs.
 - Five expected failures in `link_tests.rs` remain, four of them for slow borrowers who pass for a full link.

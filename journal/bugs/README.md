@@ -24,7 +24,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | With Rust 1.95, an app's module is 0.4% over its target of 2.5 MB | Build it with 1.96 | [More](module-outgrew-its-target.md) |
 | Some borrowers with under 1 Mbit/s fail | Use a faster link | |
 | A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [More](sick-relay-over-five-seconds.md) |
-| Unless `bandwidth_mbit` is right, a flood's first sessions on a narrow link take minutes. Where its buffer holds one packet, some are lost | Set it to what the link really sends | [More](../link-pauses.md) |
+| Unless `bandwidth_mbit` is right, a flood's first sessions on a narrow link take minutes. A few are lost | Set it to what the link really sends | [More](../link-pauses.md) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |
 
 ### The log
