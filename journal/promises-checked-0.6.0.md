@@ -63,7 +63,7 @@ Every disk was lost five times. The archive lacked at most the last 0.5 s, and `
 **1. A backlog after all notaries were restarted at once: 10 waits of 5.0 to 9.0 s (open).** After a restore, the tester stops every notary, and starts none until all have drained. One drained for 42 s, since it served two borrowers on 1 Mbit/s. Their sessions predated the restore, so they could only end in `log_unavailable`.
 Meanwhile 339 borrowers gathered. The ten came, or ended their logins, within 4.3 s of the notaries' return, and were refused as `over_share` up to ten times while that backlog took the seats. The tester excuses an outage, but only 2 s of its aftermath, and none of a drain's. An operator whose notaries each restart by themselves should have a far smaller backlog.
 
-**2. An election while the quorum needed a slow disk: one wait of 5.4 s (open).** In `slow-disk-follower`, two replicas are killed, and a third takes 200 ms a sync. Just after the two came back, and before they could vote, the slow one applied nothing for 0.8 s. The log paused for that long, and then for 1.6 s, in which the slow replica was elected.
+**2. An election while the quorum needed a slow disk: one wait of 5.4 s ([since fixed](bugs/claims-held-up-heartbeats.md)).** In `slow-disk-follower`, two replicas are killed, and a third takes 200 ms a sync. Just after the two came back, and before they could vote, the slow one applied nothing for 0.8 s. The log paused for that long, and then for 1.6 s, in which the slow replica was elected.
 The leader logged neither a hand-over nor a step down, so its lease of 450 ms most likely lapsed. We didn't find what the slow replica did in those 0.8 s. One POST that was left open sat out both pauses, between its proof and its attestation.
 
 **3. A lost region: four waits of 5.0 to 6.6 s (known).** Each borrower spent 1.9 to 3.0 s in the region that was cut off, and then 3.1 to 3.6 s on a session in another. [The known issues](../docs/known-issues.md#lost-proofs-and-long-waits) have it.

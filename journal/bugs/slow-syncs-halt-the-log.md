@@ -32,5 +32,7 @@ in its place for longer. Those limits are unchanged.
 election took 4 to 12 s and up to 12 terms. And a log that commits nothing for 1.5 s counts as stalled, so with syncs of well over a second it can still halt. In the
 simulation, whose syncs vary by half, that begins at about 1 s. From 2 s a disk counts as hung. We tried no fix for either.
 
+**A later attempt.** We let the winner's second vote share the sync of its first batch. That changed no time in `log-sim pause`, whose disks already join the two, so we dropped it. In three seeds each, a frozen leader cost 1.2 to 1.5 s at 100 ms a sync, 2.1 to 2.5 s at 250, and 3.0 to 3.3 s at 400, always with one election. That is the 0.8 s of silence and five or six syncs in a row: two votes, and the first batches with their marks. A lost region with syncs of 40 ms gave receipts after 1.8 s, and held a session's two appends for 2.2 to 2.3 s.
+
 **Tests.** `the_log_resumes_after_a_loss_though_every_sync_takes_most_of_a_second` and `a_running_log_goes_on_though_syncs_take_two_seconds` in
 `tools/log-sim/tests/seeds.rs`, and the test in `crates/log/src/store/raft_log/pace.rs`.

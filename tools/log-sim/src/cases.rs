@@ -15,6 +15,7 @@ use crate::{
     fleet::{Ending, Fleet, Seat},
     leftovers,
     notary::Work,
+    pause,
     promises::{Promise, broken},
     reseats, restores, rollbacks,
     scenario::{Run, lay_out},
@@ -69,10 +70,14 @@ pub enum Case {
     SlowDisks,
     /// Every replica starts while its syncs take seconds.
     SlowStart,
+    /// Two seats of five come back while the quorum needs a follower with a slow disk.
+    SlowFollower,
     /// The log goes from three seats to five or seven and back, and no append waits long.
     Reseats,
     /// Any disks are rolled back in an outage, during a change of seats or after it.
     ReseatRollbacks,
+    /// A follower loses power just after a change of seats, with an append from before it unanswered.
+    ReseatPowerCut,
     /// The log is restored into more seats before the added ones have joined.
     RestoredGrowth,
     /// The log is restored into more seats, and a majority of the earlier ones keep their folders and start first.
@@ -93,7 +98,9 @@ impl Case {
             {
                 &[0, 0, 1, 1, 2][..]
             }
-            LateSnapshotReply | OverwrittenRoster | EmptyWitness | TwoOldDisks => &[0, 0, 1, 1, 2][..],
+            LateSnapshotReply | OverwrittenRoster | EmptyWitness | TwoOldDisks | SlowFollower => {
+                &[0, 0, 1, 1, 2][..]
+            }
             _ => &[0, 1, 2],
         };
         let distance_percent = match self {
@@ -104,7 +111,7 @@ impl Case {
         };
         lay_out(distance_percent, pick(&[0, 3, 20]));
         let mut fleet = Fleet::found(&folder, sites, pick(&[0, 2, 10]));
-        if matches!(self, Reseats | ReseatRollbacks | RestoredGrowth | LeftoverVoters) {
+        if matches!(self, Reseats | ReseatRollbacks | ReseatPowerCut | RestoredGrowth | LeftoverVoters) {
             fleet.add_spare_machines();
         }
         let work = Work { gap_ms: 150, varied: false };
@@ -122,6 +129,7 @@ impl Case {
             Forward => rollbacks::go_forward(&mut run).await,
             Reseats => reseats::under_load(&mut run).await,
             ReseatRollbacks => reseats::roll_back(&mut run).await,
+            ReseatPowerCut => reseats::cut_power(&run).await,
             RestoredGrowth => reseats::restore_in_growth(&mut run).await,
             LeftoverVoters => leftovers::play(&mut run).await,
             CutCatchUp => rollbacks::cut_catch_up(&mut run).await,
@@ -129,6 +137,7 @@ impl Case {
             Clones => clones::play(&mut run).await,
             SlowDisks => slow_disks(&mut run).await,
             SlowStart => slow_start(&mut run).await,
+            SlowFollower => slow_follower(&mut run, &seats).await,
             DeposedLeader => deposed_leader(&run, &seats).await,
             // Its steps line up only every other time, so it gets a second try.
             LateSnapshotReply if late_snapshot_reply(&run, &seats).await.is_some() => Some(()),
@@ -445,6 +454,30 @@ async fn slow_start(run: &mut Run) -> Option<()> {
     }
     event(format_args!("receipts after {} syncs of {sync_ms} ms", (now_ms() - begun_ms) / sync_ms));
     set_syncs(2);
+    Some(())
+}
+
+/// The slow follower must save the claim of each start, and the leader must stay meanwhile.
+async fn slow_follower(run: &mut Run, seats: &[&Seat]) -> Option<()> {
+    run.resume_ms = 2 * RESUME_MS;
+    let (leader, slow, absent) = (seats[0], seats[1], &seats[3..]);
+    let term = run.fleet.term_after(leader, 0).await?;
+    join_all(absent.iter().map(|seat| seat.stop(Ending::Kill))).await;
+    change(slow, |machine| machine.sync_ms = 600);
+    wait_ms(draw(6000..7000)).await;
+    // Now and then the slow disk alone has cost the leader its place.
+    let is_staged = pause::last_election() == term;
+    for seat in absent {
+        seat.start();
+        wait_ms(draw(200..600)).await;
+    }
+    run.until("both are back", || absent.iter().all(|seat| seat.serves())).await;
+    change(slow, |machine| machine.sync_ms = 2);
+    run.await_service().await;
+    is_staged.then_some(())?;
+    if run.fleet.term_after(leader, 0).await? != term {
+        broken(Promise::Resumes, "a slow follower cost the leader its place");
+    }
     Some(())
 }
 

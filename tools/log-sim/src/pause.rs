@@ -32,6 +32,11 @@ pub fn note_election(line: String) {
     ELECTIONS.lock().extend(term.map(|(term, _)| term.parse::<u64>().expect("a vote starts with its term")));
 }
 
+/// The latest term in which a replica has stood.
+pub fn last_election() -> u64 {
+    *ELECTIONS.lock().last().expect("the first leader was elected")
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Loss {
     /// The leader's process is killed.
@@ -104,7 +109,7 @@ pub async fn measure(
     let (stands, leads, ()) =
         tokio::join!(first(|_| true), first(|status| status.state == State::Leader), wait_ms(WATCHED_MS));
     // A candidate may have stood unheard.
-    let last_term = term().await.max(*ELECTIONS.lock().last().expect("the first leader was elected"));
+    let last_term = term().await.max(last_election());
     let terms = last_term - first_term;
     let (mut receipts, mut longest) = (0, 0);
     for (_, finished) in notaries {

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::{
-    faults::{change, heal, machines, partition},
+    faults::{change, hang_disk, heal, machines, partition},
     fleet::{Ending, Seat},
     last_copies,
     notary::Work,
@@ -46,6 +46,25 @@ pub async fn under_load(run: &mut Run) -> Option<()> {
     if longest_ms > PAUSE_MS {
         broken(Promise::Resumes, format_args!("an append waited {longest_ms} ms while the seats changed"));
     }
+    Some(())
+}
+
+/// The change replaces the leader's connection to the follower, so no greeting shows that the earlier one is dead.
+pub async fn cut_power(run: &Run) -> Option<()> {
+    let fleet = &run.fleet;
+    fleet.prepare_seats(5).await;
+    run.until("one leads", || fleet.leader().is_some()).await;
+    let leader = fleet.leader()?;
+    let follower = fleet.seats[..3].iter().find(|seat| seat.number != leader.number)?;
+    hang_disk(follower, 20_000);
+    wait_ms(500).await;
+    fleet.commit_seats().await;
+    wait_ms(draw(500..1000)).await;
+    follower.stop(Ending::PowerCut).await;
+    change(follower, |machine| machine.disk_hangs_until = 0);
+    follower.start();
+    run.until("the follower is back", || follower.serves()).await;
+    fleet.retire_seats().await;
     Some(())
 }
 

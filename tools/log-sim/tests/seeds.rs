@@ -114,6 +114,11 @@ fn the_seats_change_with_no_long_pause_and_no_rollback_across_that_loses_an_entr
 }
 
 #[test]
+fn a_follower_that_loses_power_just_after_a_change_of_seats_is_soon_back() {
+    play("reseat-power-cut");
+}
+
+#[test]
 fn seats_that_a_restore_adds_are_found_and_their_empty_folders_are_no_copies() {
     play("restored-growth");
 }
@@ -213,6 +218,11 @@ fn a_rival_does_not_unseat_a_winner_that_needed_slow_votes() {
     for (seed, case) in [("9604429", "slow-disks"), ("9606794", "slow-start")] {
         assert!(simulate(&["replay", seed, "--case", case]).contains("staged"), "{seed}");
     }
+}
+
+#[test]
+fn a_leader_stays_while_the_slow_follower_that_it_needs_saves_claims() {
+    play("slow-follower");
 }
 
 #[test]

@@ -35,6 +35,8 @@ const FAR_ROUNDS: usize = 16;
 const DIFFERS: &str = "its tree differs";
 /// How long a replica waits to have applied what it is to sign.
 const APPLYING: Duration = Duration::from_secs(1);
+/// The pause before a replica that gave no signature is asked again.
+const AGAIN: Duration = Duration::from_millis(100);
 
 /// Who is sent a new signature without having asked for it.
 #[derive(Clone, Copy, PartialEq)]
@@ -80,6 +82,8 @@ impl Signer {
     }
 
     /// Asks every other replica to sign `head`. Returns as soon as a quorum has, or `false` once all have answered.
+    ///
+    /// One that refuses is asked again meanwhile, since it may have caught up long before a slow one answers.
     async fn canvass(&self, roster: u32, head: Checkpoint) -> bool {
         let core = &self.core;
         if !core.rollback.is_ruled_out().await {
@@ -89,15 +93,26 @@ impl Signer {
         let Ok(key) = self.key(roster) else { return false };
         let request =
             || if roster == 0 { PeerRequest::Cosign(head) } else { PeerRequest::CosignIn(roster, head) };
-        let ask = |peer: Arc<Peer>| async move { peer.call(request(), PATIENCE).await };
-        let mut replies: FuturesUnordered<_> = core.peers.others().into_iter().map(ask).collect();
+        let ask = |peer: Arc<Peer>, is_repeat: bool| async move {
+            if is_repeat {
+                sleep(AGAIN).await;
+            }
+            (peer.call(request(), PATIENCE).await, peer, is_repeat)
+        };
+        let mut replies: FuturesUnordered<_> =
+            core.peers.others().into_iter().map(|peer| ask(peer, false)).collect();
+        let mut unheard = replies.len();
         self.sign(&key, (origin, head), core.far_quorum().map(|_| Audience::Followers));
         while !core.checkpoints.cover(roster, head.size) {
-            match replies.next().await {
-                Some(Ok(PeerReply::Cosigned(cosignature))) => self.take((origin, head), cosignature),
-                Some(Err(error)) if error.to_string() == DIFFERS => core.checkpoints.dispute(head.size),
-                Some(_) => {}
-                None => return false,
+            if unheard == 0 {
+                return false;
+            }
+            let Some((reply, peer, is_repeat)) = replies.next().await else { return false };
+            unheard -= usize::from(!is_repeat);
+            match reply {
+                Ok(PeerReply::Cosigned(cosignature)) => self.take((origin, head), cosignature),
+                Err(error) if error.to_string() == DIFFERS => core.checkpoints.dispute(head.size),
+                _ => replies.push(ask(peer, true)),
             }
         }
         true

@@ -11,7 +11,7 @@ use blindnotary_log_client::{
 };
 use blindnotary_trust::{Certificate, Cosignature};
 use openraft::{
-    EntryPayload,
+    EntryPayload, LogIdOptionExt,
     raft::{AppendEntriesRequest, AppendError, VoteResponse},
 };
 use parking_lot::Mutex;
@@ -101,7 +101,9 @@ impl PeerDesk {
                 let mut waiting = self.core.waiting.lock();
                 waiting.others_term = waiting.others_term.max(claim.map(|claim| claim.number));
             }
-            self.keeper.keep(&starts).await.map_err(text)?;
+            if !self.is_heartbeat(&request) {
+                self.keeper.keep(&starts).await.map_err(text)?;
+            }
             let register = self.core.peers.register.lock();
             if register.is_superseded() {
                 return Err("another process has claimed its seat".into());
@@ -166,6 +168,21 @@ impl PeerDesk {
                 self.seating.seat(caller, id, address).await.map(|()| PeerReply::Done)
             }
         }
+    }
+
+    /// Whether `request` only keeps up the lease of the leader that this replica follows already.
+    ///
+    /// Such a request needn't wait until new claims are saved. A start counts on the batches that follow its claim, and
+    /// each message that brings one of those does wait.
+    fn is_heartbeat(&self, request: &PeerRequest) -> bool {
+        let PeerRequest::Raft { message, .. } = request else { return false };
+        let RaftRequest::Append(AppendEntriesRequest { vote, prev_log_id, entries, .. }) = &**message else {
+            return false;
+        };
+        // One that names a later batch must stay behind the append that brings it.
+        let follows =
+            self.core.inspect(|raft| raft.vote == *vote && prev_log_id.index() <= raft.last_log_index);
+        entries.is_empty() && follows == Some(true)
     }
 
     fn is_given_up(&self, seat: u8) -> bool {
