@@ -17,6 +17,8 @@ pub(super) struct Timekeeper {
     at: Option<Instant>,
     /// What the operator's clock read, and when. It is used once.
     operators: Option<(u64, Instant)>,
+    /// Whether [`Self::resume_pair`] has had both clocks.
+    has_resumed: bool,
 }
 
 impl Timekeeper {
@@ -24,6 +26,17 @@ impl Timekeeper {
     /// between the remaining clocks in favour of a slow one.
     pub fn hear_operator(&mut self, time_ms: u64) {
         self.operators = Some((time_ms, Instant::now()));
+    }
+
+    /// Breaks the tie in a log of two seats, which gets no word. If one clock is far behind the `logged` time, it is the
+    /// wrong one. That counts only once after a start, so that a later jump of the other clock moves nothing.
+    pub fn resume_pair(&mut self, clocks: &[u64], logged: u64) {
+        if let &[one, other] = clocks
+            && !std::mem::replace(&mut self.has_resumed, true)
+            && logged.saturating_sub(one.min(other)) > MAX_UNCONFIRMED_LAG_MS
+        {
+            self.hear_operator(one.max(other));
+        }
     }
 
     pub fn propose(&mut self, clocks: Vec<u64>, quorum: usize, logged: u64) -> u64 {
@@ -83,6 +96,22 @@ mod tests {
         };
         assert_eq!([0, 5000, 1 << 50].map(|wrong| after(9000, &[wrong, 9000])), [9000; 3]);
         assert_eq!((after(1 << 50, &[9000, 9000]), after(1 << 50, &[9000])), (9000, 1000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pair_passes_over_a_clock_that_is_behind_the_log_only_at_its_start() {
+        const HOUR: u64 = 3_600_000;
+        let last = |readings: &[&[u64]]| {
+            let mut keeper = Timekeeper::default();
+            let propose = |hours: &&[u64]| {
+                let clocks = Vec::from_iter(hours.iter().map(|hour| hour * HOUR));
+                keeper.resume_pair(&clocks, 5 * HOUR);
+                keeper.propose(clocks, 2, 5 * HOUR) / HOUR
+            };
+            Vec::from_iter(readings.iter().map(propose)).pop().unwrap()
+        };
+        assert_eq!([last(&[&[0], &[0, 8]]), last(&[&[8, 0], &[8, 0]])], [8; 2]);
+        assert_eq!([last(&[&[5, 8]]), last(&[&[0, 5], &[0, 8]])], [5; 2]);
     }
 
     #[test]

@@ -256,10 +256,14 @@ impl Core {
 
     /// A majority of the seats. Raft counts its votes by itself.
     pub fn quorum(&self) -> usize {
+        self.seat_count() / 2 + 1
+    }
+
+    fn seat_count(&self) -> usize {
         let counts =
             [plan::seat_count(&self.progress.borrow().members), plan::seat_count(&self.found.members)];
         let seats = counts.into_iter().find(|count| *count > 0);
-        usize::from(seats.unwrap_or(self.credentials.certificate().cluster().replicas)) / 2 + 1
+        usize::from(seats.unwrap_or(self.credentials.certificate().cluster().replicas))
     }
 
     /// The round trip to a quorum, if it is long enough to be worth overlapping.
@@ -395,11 +399,17 @@ impl Core {
 
     /// Their median, or log time carried on if they are too few.
     fn agreed_time(&self, clocks: Vec<u64>) -> u64 {
+        // Until it has caught up, it knows only the time of its snapshot.
+        let (seats, has_caught_up) = (self.seat_count(), self.caught_up.get().is_some());
         let logged = {
             let progress = self.progress.borrow();
             clock::carried_forward(progress.head.time_ms, progress.at)
         };
-        self.timekeeper.lock().propose(clocks, self.quorum(), logged)
+        let mut timekeeper = self.timekeeper.lock();
+        if seats == 2 && has_caught_up {
+            timekeeper.resume_pair(&clocks, logged);
+        }
+        timekeeper.propose(clocks, seats / 2 + 1, logged)
     }
 
     /// How far this replica's Raft has come. `None` if that has stopped.

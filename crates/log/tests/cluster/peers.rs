@@ -146,9 +146,8 @@ async fn two_back_with_one_wrong_clock(skew_ms: i64) -> Cluster {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "log time is behind")]
-async fn known_issue_one_slow_clock_holds_back_the_time_of_a_log_of_two_seats() {
-    for skew_ms in [0, -24 * HOUR] {
+async fn a_clock_that_is_behind_the_log_does_not_hold_back_the_time_of_two_seats() {
+    for skew_ms in [0, -24 * HOUR, 24 * HOUR] {
         assert_two_seats_know_the_time(skew_ms).await;
     }
 }
@@ -162,6 +161,7 @@ async fn known_issue_a_clock_that_lost_part_of_an_outage_holds_back_the_time_of_
 
 async fn assert_two_seats_know_the_time(skew_ms: i64) {
     let cluster = after_an_outage(2, skew_ms).await;
+    cluster.await_leader().await;
     let time_ms = cluster.notary().await.log.now_ms().unwrap();
     let problem = if skew_ms == 0 { "right clocks give a wrong time" } else { "log time is behind" };
     assert!(time_ms.abs_diff(cluster.nodes[0].clock().now_ms()) < HOUR as u64, "{problem}");
