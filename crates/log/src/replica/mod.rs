@@ -38,17 +38,18 @@ mod twin;
 mod upkeep;
 mod word;
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use blindnotary_log_client::{
-    WallClock,
+    LogClient, WallClock,
     platform::{self, Listener, blocking},
 };
+use blindnotary_trust::RootKey;
 use parking_lot::Mutex;
 use tokio::{
     net::TcpListener,
     task::{JoinError, JoinSet},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use self::{
@@ -67,11 +68,14 @@ use crate::{
     config::ReplicaConfig,
     error::ReplicaError,
     store::{
-        folder::{self, Flaw, Folder},
+        folder::{self, Flaw, Folder, Unread},
         nonce,
         stamp::Stamp,
     },
 };
+
+/// How long a replica that can't read its folder looks for a leader.
+const LEADER_SEARCH: Duration = Duration::from_secs(10);
 
 /// A replica whose ports and data folder are open.
 pub struct Replica {
@@ -98,11 +102,10 @@ impl Replica {
         let path = config.data_dir.clone();
         let (root, can_repair) = (keyring.newest.root(), keyring.can_repair());
         let open = async {
-            let open = move || match can_repair {
-                true => Folder::open_or_repair(&path, root, seat),
-                false => Ok((Folder::open(&path, root, seat, true)?, None)),
+            let (mut folder, flaw) = match can_repair {
+                true => open_or_repair(config, root, seat).await?,
+                false => (blocking(move || Folder::open(&path, root, seat, true)).await?, None),
             };
-            let (mut folder, flaw) = blocking(open).await?;
             flaw.inspect(|flaw| metrics.repairs.count(flaw));
             let found = recovery::read_disk(&mut folder).await?;
             let (stamp, is_empty) = (Stamp::of(config, seat, &folder.lineage), found.last.is_none());
@@ -275,6 +278,25 @@ impl Replica {
         }
         tasks
     }
+}
+
+/// A read error may pass, and may have hit every replica. So it costs a folder only if the log serves without that.
+async fn open_or_repair(
+    config: &ReplicaConfig,
+    root: RootKey,
+    seat: u8,
+) -> io::Result<(Folder, Option<Flaw>)> {
+    let path = config.data_dir.clone();
+    let open = move || Folder::open_or_repair(&path, root, seat);
+    let Unread(why) = match blocking(open.clone()).await {
+        Err(error) => error.downcast()?,
+        opened => return opened,
+    };
+    if LogClient::anonymous(&config.replicas, root).ready(Instant::now() + LEADER_SEARCH).await.is_err() {
+        return Err(io::Error::other(Unread(why)));
+    }
+    let path = config.data_dir.clone();
+    blocking(move || Flaw::Damaged.record(&path, &why).and_then(|()| open())).await
 }
 
 async fn first_panic(tasks: &mut JoinSet<()>) -> Box<dyn std::any::Any + Send> {

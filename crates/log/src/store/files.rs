@@ -1,6 +1,7 @@
 //! What all of the store's files share: checksummed records, and telling damage from other failures.
 
 use std::{
+    cell::Cell,
     collections::BTreeSet,
     fmt::Display,
     fs::{self, File},
@@ -68,7 +69,20 @@ pub(super) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 fn is_bad_sector(error: &io::Error) -> bool {
     const EIO: i32 = 5;
-    cfg!(unix) && error.raw_os_error() == Some(EIO)
+    let is_bad = cfg!(unix) && error.raw_os_error() == Some(EIO);
+    HAS_MET_BAD_SECTOR.set(HAS_MET_BAD_SECTOR.get() || is_bad);
+    is_bad
+}
+
+thread_local! {
+    /// The damage that [`read`] passes on is a wrong checksum, which doesn't show its cause.
+    static HAS_MET_BAD_SECTOR: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The outcome of `work`, and whether the disk failed any of its reads.
+pub(super) fn noting_bad_sectors<T>(work: impl FnOnce() -> T) -> (T, bool) {
+    HAS_MET_BAD_SECTOR.set(false);
+    (work(), HAS_MET_BAD_SECTOR.get())
 }
 
 /// Reads a file that must be there. A block that the disk can't read comes as zeros, so that checksums decide whether it

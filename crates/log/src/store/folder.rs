@@ -33,7 +33,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     archive::Stretch,
-    files::{damage, damaged, exists, read_record, remove, replace, sync_links},
+    files::{damage, damaged, exists, noting_bad_sectors, read_record, remove, replace, sync_links},
     jobs::Jobs,
     label::{LABEL, Label},
     lacked,
@@ -124,6 +124,14 @@ impl Flaw {
     }
 }
 
+/// Damage that may pass, since the disk failed a read.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the disk failed a read ({0}). The folder is left as it is, since the log doesn't serve without it. \
+     Start the replica again once the disk works, or once the log has resumed"
+)]
+pub struct Unread(pub String);
+
 /// An open data folder.
 pub struct Folder {
     pub id: RaftId,
@@ -203,15 +211,20 @@ impl Folder {
     }
 
     /// Like [`open`](Self::open), but flawed contents are set aside, and the folder then opens as an empty one.
+    ///
+    /// If the disk failed a read, it fails with [`Unread`] instead, unless that flaw has been [recorded](Flaw::record).
     pub fn open_or_repair(path: &Path, root: RootKey, seat: u8) -> io::Result<(Self, Option<Flaw>)> {
         if path.join(REWINDING).exists() {
             finish_rewind(path, root)?;
         }
-        let error = match Self::open(path, root, seat, false) {
-            Ok(folder) => return Ok((folder, None)),
-            Err(error) => error,
+        let (error, may_pass) = match noting_bad_sectors(|| Self::open(path, root, seat, false)) {
+            (Ok(folder), _) => return Ok((folder, None)),
+            (Err(error), may_pass) => (error, may_pass),
         };
         let why = damage(&error).ok_or(error)?;
+        if may_pass {
+            return Err(io::Error::other(Unread(why)));
+        }
         let flaw = Flaw::recorded(path).map_or(Flaw::Damaged, |(flaw, _)| flaw);
         set_aside(path, flaw, &why)?;
         let kept = path.join(flaw.name());

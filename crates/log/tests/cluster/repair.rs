@@ -62,6 +62,41 @@ async fn verify_mended(cluster: &Cluster, issued: &[Attestation]) {
     (0..cluster.nodes.len()).for_each(|seat| assert_eq!(rebuilds(cluster, seat), 0.0));
 }
 
+/// Has every read of the file fail with `EIO`, as Linux does at the start of a process's memory. Gives the real file.
+#[cfg(target_os = "linux")]
+fn make_unreadable(path: &Path) -> PathBuf {
+    let kept = path.with_extension("kept");
+    fs::rename(path, &kept).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+    kept
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_error_at_the_start_costs_a_folder_only_if_the_log_serves_without_it() {
+    let mut cluster = Cluster::start(3).await;
+    let issued = cluster.notary().await.issue(3).await;
+    cluster.verify(&issued).await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    let paths = [0, 1, 2].map(|seat| file(&cluster, seat, "replica.toml"));
+    let kept = paths.each_ref().map(|path| make_unreadable(path));
+    (0..3).for_each(|seat| cluster.boot(seat));
+    for node in &mut cluster.nodes {
+        let error = node.process.take().unwrap().exit(false).await.unwrap_err();
+        assert!(error.to_string().contains("the disk failed a read"), "{error}");
+    }
+    kept.iter().zip(&paths).for_each(|(kept, path)| fs::rename(kept, path).unwrap());
+    (0..3).for_each(|seat| cluster.boot(seat));
+    verify_mended(&cluster, &issued).await;
+
+    cluster.crash(0);
+    cluster.await_leader().await;
+    make_unreadable(&paths[0]);
+    cluster.boot(0);
+    cluster.verify(&issued).await;
+    assert_eq!(rebuilds(&cluster, 0), 1.0);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_that_meet_damage_on_every_replica_are_answered_once_it_is_mended() {
     let (cluster, _, issued) = sealed_log(3).await;
