@@ -220,7 +220,8 @@ impl Door {
             self.readiness.check().map_err(deny)?;
         };
         turn.map_err(|Full { reason, retry_after }| Denial(reason, retry_after))?;
-        let id = SessionId::mint(self.now_ms().map_err(deny)?, self.certificate.node_id());
+        let date_ms = self.readiness.clock.date_ms().await.ok_or(deny(Reason::LogUnavailable))?;
+        let id = SessionId::mint(date_ms, self.certificate.node_id());
         if self.services.keys.has_lapsed(id.time_ms()) {
             return Err(deny(Reason::LogUnavailable));
         }

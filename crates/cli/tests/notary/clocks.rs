@@ -90,6 +90,20 @@ async fn no_session_is_admitted_while_the_replicas_clocks_have_taken_log_time_ah
     assert!(is_true(stage.proved().await.capture.attestation.session.time_ms()));
 }
 
+/// A lone notary must take such a leap for a pause of its machine, as the tests below have it do.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn two_notaries_stop_for_a_leap_of_under_a_minute() {
+    let mut stage = Stage::new(2, &[]);
+    let skew_ms = Arc::default();
+    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
+    skew_ms.store(30_000, Relaxed);
+    until("it doubts the time", async || stage.get(NOTARY, "/readyz").ends_with("\r\n\r\nclock\n")).await;
+    skew_ms.store(0, Relaxed);
+    until("log time is reset", async || stage.run(&["log", "reset-time", "--dir", "."]).code == 0).await;
+    stage.until_ready(NOTARY).await;
+    stage.proved().await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_post_is_not_sent_through_a_session_that_was_prepared_before_log_time_was_reset() {
     let mut stage = Stage::new(1, &[]);
