@@ -33,7 +33,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 |---|---|---|
 | `log recover` took 385 sessions a second across regions on a busy machine, where its target is 1,000. No test | Give it only the proofs from around the loss | [More](slow-signer-stopped-recover.md) |
 | If most replicas' disks take over 100 ms to sync, losing the leader can pause the log for more than 2 s, and at 400 ms for 4 to 12 s. At 2 s, proofs fail | Give replicas faster disks | [More](slow-syncs-halt-the-log.md) |
-| While a quorum needs a replica whose syncs take 200 ms, a needless election can take a borrower's wait just past 5 s. No test | Give replicas faster disks | [More](../promises-checked-0.6.0.md#the-failures) |
+| If the quorum needs a follower whose disk keeps it from signing for seconds, the leader hands over in vain. No test | Give replicas faster disks | [More](claims-held-up-heartbeats.md) |
+| A follower that is short of cores catches up slowly under load: 22 s for 7 s of 3,000 attestations a second. No test | Give each replica cores of its own | [More](follower-caught-up-slowly.md) |
 | The log stops sooner than risk a loss. A new log needs all its replicas. After a power cut with a dead host, an empty disk or a damaged folder, it waits for that replica | Bring the replica back, or [declare it gone](../../docs/log.md#when-the-log-waits-for-a-seat) | |
 | After three handshakes that a replica's address accepts and doesn't answer, a notary waits up to 1.5 s before it dials again, or 6 s if it was turned out. That delays it only if this replica becomes its one way to the leader. No test | None | [More](../reviews/last-changes-0.6.0.md#found) |
 | If syncs take 1 s, a crash in a new log's first seconds can cost over 30 s. After a refused candidate, slow replicas can wait out an election that is already lost | Give replicas faster disks | [More](untraced-seeds.md) |
@@ -43,12 +44,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | If thousands of notaries lose their connections at once, they may be slow to return: 5,000 stand-ins that shared two cores took 16 to 24 s. They now back off, and [on 24 idle cores](../timing-0.6.0.md#the-log) took 1.3 s | Give the replicas cores of their own | [More](../idle-notaries.md#a-fleet-that-reconnects-all-at-once) |
 | Of three replicas, one dead and one restarting are enough to halt the log | Run five | |
 | Shrinking away from two dead seats of five halts the log at each restart. So a log of three pauses if a replica was replaced during the change | Replace the dead seats first | |
-| After an outage, one slow clock holds log time back if the log has two seats | Mend the clock | [More](slow-clock-held-two-seats-back.md) |
+| In a log of two seats, a clock that lost part of an outage holds log time back by that part | Mend the clock | [More](slow-clock-held-two-seats-back.md) |
 | A new log that crashes before all of its first replicas have joined waits for the missing seat | Run `log declare-gone` | [More](new-log-crashed-before-a-founder-had-a-batch.md) |
 | A seat that starts twice from one backup halts the log if the power fails before it catches up. No test | Run `log declare-gone` | |
 | A backup with entries that were never confirmed can raise the `lost/` alarm | Run `log recover` on that folder | |
 | The signers of a replica's checkpoints vary, and one replica's tiles can lag another's checkpoint | Read both from one replica. `log monitor` signs under one key | |
-| A replica that loses power just after a change of seats may catch up 30 s late. The likely cause is fixed, but no test confirms that | None | [More](append-waited-on-a-replaced-connection.md) |
 
 ### Load
 
@@ -831,6 +831,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [With two syncs an append, proofs failed on slow disks](second-sync-failed-proofs.md)
 - [Three faults in the store's newest files](new-files-of-the-store-met-damage.md)
 - [A replica without its newest sealed file copied the whole log again](newest-sealed-file-cost-the-whole-log.md)
+- [A passing read error at the start set every replica's log aside](read-error-set-every-folder-aside.md)
 - [A replica's start synced every file of the log](start-synced-every-file.md)
 - [A file that stopped a replica wasn't named](unreadable-file-went-unnamed.md)
 
@@ -863,11 +864,13 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A notary whose machine was paused backdated a proof](a-paused-machine-backdated-a-proof.md)
 - [A new log that crashed early waited for a founder that ran (open)](new-log-crashed-before-a-founder-had-a-batch.md)
 - [A leader's pause passed for slow disks](pause-passed-for-slow-disks.md)
-- [One slow clock held a log of two seats at the start of an outage (open)](slow-clock-held-two-seats-back.md)
+- [One slow clock held a log of two seats at the start of an outage (partly open)](slow-clock-held-two-seats-back.md)
 - [A replica that missed the upgrade forked from the others](old-leader-forked-on-a-strict-notary.md)
 - [Two guards against thieves halted honest logs](guards-against-thieves-halted-honest-logs.md)
 - [A notary behind one follower got no key](lone-followers-refusal-never-counted.md)
 - [A replica that lost power during a change of seats waited 30 s for its leader](append-waited-on-a-replaced-connection.md)
+- [A slow follower cost the leader its place when other seats came back](claims-held-up-heartbeats.md)
+- [A follower took over 20 s to make up for 7 (open)](follower-caught-up-slowly.md)
 - [One silent name server kept replicas from dialling each other again](slow-name-server-halted-the-log.md)
 
 ## Reading and auditing the log
@@ -917,6 +920,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A leased notary's keys were never retired after a renewal](leased-keys-never-retired.md)
 - [`keys rotate` counted two leased notaries of one name as one](leased-namesakes.md)
 - [Proofs were misdated once most replicas' clocks jumped ahead](clocks-jump-ahead.md)
+- [A jump of under a minute by most replicas' clocks misdated sessions](short-clock-jump-misdated-sessions.md)
 - [After `log reset-time`, the warning about a full disk came late](days-left-after-reset-time.md)
 - [One firewall rule made every healthy replica exit as revoked](firewall-taken-for-revocation.md)
 - [An offline revocation moved every former replica's date to the present](offline-revoke-moved-the-dates.md)
