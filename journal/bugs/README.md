@@ -971,6 +971,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A slow registrar made its notaries rotate their keys every second](slow-registrar-flooded-the-log.md)
 - [With 10,000 revocations, nothing on a narrow link reached the log](revocations-locked-out-a-narrow-link.md)
 - [With about 3,000 revocations, no ask could be read](revocations-overfilled-every-ask.md)
+- [One slow clock halted an honest log](one-slow-clock-halted-the-log.md)
 
 ## Running and watching nodes
 

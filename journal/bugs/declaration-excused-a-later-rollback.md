@@ -12,6 +12,6 @@
 
 **Cost.** If a declaration has given up an earlier one whose sessions were dated ahead of it, such a session now halts the log until it is restored. After any loss, an archiver sends each replica two more small requests with each reminder.
 
-**Still open.** A history with no dated entry after its last segment is shown undated.
+**Still open.** A history with no dated entry after its last segment is shown undated. So is every history while any replica runs 0.6.0, since a status gives only the lowest level of all seats.
 
 **Tests.** `an_archiver_stops_a_rollback_that_undoes_a_later_declaration_but_none_that_a_later_one_follows`, `so_it_is_if_the_earlier_was_dated_ahead_whether_or_not_the_reset_of_log_time_is_lost_too`.

@@ -13,3 +13,5 @@
 **Still open.** A piece that is lost, or has more damage, [has no fix](../losses-beside-an-archive.md#the-first-piece-of-an-archive-of-060-is-lost).
 
 **Test.** `an_archive_without_seals_restores_whole_whichever_part_of_its_first_piece_has_a_flipped_bit`.
+
+A model that tested this found one gap in 310 random flips: a bit that made the segments' hash unreadable ended the search before the head was tried. The head is now always tried, and the same test has that bit.

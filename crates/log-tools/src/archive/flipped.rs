@@ -31,8 +31,11 @@ pub(super) async fn mend(
     name: PieceName,
     segments: impl AsyncFnOnce(u64) -> Option<Prefix>,
 ) -> io::Result<Vec<u8>> {
-    let Ok(base) = postcard::from_bytes(bytes.get(HEADER..).unwrap_or_default()) else { return Ok(bytes) };
-    let before = segments(base).await;
+    let Some(body) = bytes.get(HEADER..) else { return Ok(bytes) };
+    let before = match postcard::from_bytes(body) {
+        Ok(base) => segments(base).await,
+        Err(_) => None,
+    };
     blocking(move || {
         let tries = EFFORT / (8 * bytes.len());
         let mend_within = |place: Range<usize>, bytes: &mut [u8]| {

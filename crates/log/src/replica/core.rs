@@ -390,6 +390,13 @@ impl Core {
         (!clock::may_be_stale(&clocks, self.quorum(), time_ms)).then_some(time_ms)
     }
 
+    /// Whether a quorum's clocks are all before `time_ms`. `None` if too few are known.
+    pub fn are_clocks_before(&self, time_ms: u64) -> Option<bool> {
+        let clocks = self.clocks();
+        let before = clocks.iter().filter(|&&clock| clock < time_ms).count();
+        (clocks.len() >= self.quorum()).then_some(before >= self.quorum())
+    }
+
     /// What each live replica's clock reads.
     fn clocks(&self) -> Vec<u64> {
         let mut clocks = self.peers.clocks();

@@ -45,7 +45,7 @@ const AGAIN: Duration = Duration::from_secs(1);
 const LONG_AGO: u64 = 0;
 /// The date of one that has been found lost before, and so came after them all.
 const LATELY: u64 = u64::MAX;
-/// How far log time may be ahead of one replica's clock, and still count as right.
+/// How far log time may be ahead of the replicas' clocks, and still count as right.
 const CLOCK_ERROR_MS: u64 = 60_000;
 
 /// What a replica has made of the checkpoints that it was shown.
@@ -258,7 +258,7 @@ async fn lacks(
     let declared_ms = core.read(|ledger| ledger.floor_ms()).await.ok()?;
     // A declaration that is dated in the future dates nothing. The reset that had put that right may be among what is lost.
     let is_earlier = signed_ms == LONG_AGO
-        || signed_ms < declared_ms && declared_ms <= core.clock.now_ms().saturating_add(CLOCK_ERROR_MS);
+        || signed_ms < declared_ms && !core.are_clocks_before(declared_ms.saturating_sub(CLOCK_ERROR_MS))?;
     let (record, origin, theirs) = (core.epoch.clone(), cosignatures.origin, theirs.size);
     core.read(move |ledger| Ok(!is_given_up(ledger, record.as_ref(), size, (origin, theirs, is_earlier))?))
         .await

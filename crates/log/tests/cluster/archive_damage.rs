@@ -235,6 +235,16 @@ async fn an_archive_without_seals_restores_whole_whichever_part_of_its_first_pie
         let due = if places.len() == 1 { (lost.entries.len() as u64, false) } else { (0, true) };
         assert_eq!((left.restored, left.has_complained), due, "with the bytes {places:?} changed");
     }
+    // With this bit the segments' hash has no end, and can't be read at all.
+    let start = blindnotary_log::store::files::HEADER;
+    let last = start + sound[start..].iter().position(|byte| *byte < 0x80).unwrap();
+    let harm = |place: &Path| {
+        fs::remove_dir_all(place.join("seals")).unwrap();
+        let mut bytes = sound[..record_end].to_vec();
+        bytes[last] ^= 0x80;
+        fs::write(place.join(&first), bytes).unwrap();
+    };
+    assert_eq!(lost.after(harm).await.restored, lost.entries.len() as u64);
 }
 
 /// The hash of that piece's entries is all that joins the segments to the later pieces' signatures.

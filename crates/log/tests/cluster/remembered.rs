@@ -273,6 +273,10 @@ async fn an_archiver_stops_a_rollback_that_undoes_a_later_declaration_but_none_t
                 cluster.reader(seat).show_dated(entry, &last.receipt).await;
                 assert!(!cluster.reader(seat).needs().await.unwrap().is_rolled_back);
             }
+            // By this one clock, the declaration lies in the future.
+            cluster.nodes[0].skew.store(-600_000, Relaxed);
+            cluster.reader(0).show_dated(&last.entry(), &last.receipt).await;
+            assert!(!cluster.reader(0).needs().await.unwrap().is_rolled_back);
         } else {
             remind_until(&cluster, await_alarms(&cluster)).await;
         }
