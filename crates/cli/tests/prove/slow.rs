@@ -12,7 +12,7 @@ use crate::tap::{Fate, tap};
 /// The least that a server is known to allow a handshake.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(10);
 /// The longest that a server is left waiting after a hello, to see whether it hangs up.
-const LONGEST_TRIAL: Duration = Duration::from_millis(16_500);
+const LONGEST_TRIAL: Duration = Duration::from_secs(20);
 /// The bytes of the set-up's steps, before whose end the client doesn't look at that connection.
 const STEPS: usize = 2_000_000;
 /// From then on it looks after each frame. This is room for two.

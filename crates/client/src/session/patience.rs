@@ -8,9 +8,8 @@ use std::time::Duration;
 use blindnotary_transport::{Platform, server::Server};
 use futures::FutureExt;
 
-/// The longest that the connection is kept. A session relies on three quarters of it at most, so even a link that then
-/// halves keeps within the 25 s that a notary allows a handshake.
-pub const LONGEST_TRIAL: Duration = Duration::from_millis(16_500);
+/// The longest that the connection is kept. A bank allows 30 s.
+pub const LONGEST_TRIAL: Duration = Duration::from_secs(20);
 
 /// Leaves the server that `greeting` brings waiting. Each call of the result looks at it, and says how long it has been seen
 /// to wait, or zero once it has hung up. Dropping the result hangs up.

@@ -125,7 +125,7 @@ impl Roster {
 
 #[test]
 fn a_busy_fleet_is_blamed_on_the_log_only_soon_after_a_refusal_for_the_log() {
-    let (root, memory) = (blindnotary_trust::testing::Fleet::new().root.key(), Memory::default());
+    let (root, memory) = (RootKey::from_bytes([0; 32]), Memory::default());
     let mut roster = Roster::new(root, Chooser::fixed(&[], memory.clone(), Duration::ZERO), memory);
     for (reason, seconds, party) in [
         (Reason::LogUnavailable, 0, Party::Log),
