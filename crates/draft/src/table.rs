@@ -89,9 +89,8 @@ pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) 
         Vec::from_iter(roles.iter().filter(|it| wanted.contains(&it.1)).flat_map(|it| of_column(it.0)))
     };
     let money = Vec::from_iter(roles.iter().filter(|it| ["amount", "debit"].contains(&it.1)));
-    // Balances would show a wrong guess at its sign, or a fee that another column includes.
-    let is_checked = column("balance").or(column("opening")).is_some();
-    if let Some((unseen, _)) = money.iter().find(|it| !is_checked && is_zero(&it.0.texts)) {
+    // Balances are no help: a partial table's check no row, and running ones don't check the oldest.
+    if let Some((unseen, _)) = money.iter().find(|it| is_zero(&it.0.texts)) {
         return Err(Error(format!(
             "{} is zero in every sample, so nothing shows how it changes a row's amount. Add a customer who has such an \
              amount, or give it no role. A row that has one then gives no proof",

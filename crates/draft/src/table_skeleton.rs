@@ -162,9 +162,8 @@ impl<'a, 'i> Skeleton<'a, 'i> {
         if is_shared && !is_answered && (first.is_null() || first.is_boolean() || is_caption) {
             return Ok(first.clone());
         }
-        let has_balance = self.marks.values().any(|it| it == "{balance}" || it == "{opening}");
         let texts = Vec::from_iter(seen.iter().filter_map(|it| text_of(it.1)));
-        if self.is_in_row && !self.is_accounted && !has_balance && is_zero(&texts) {
+        if self.is_in_row && !self.is_accounted && is_zero(&texts) {
             let cause = "it is zero in every sample, and may be a fee that no total would have";
             if may_lack || seen.iter().any(|it| it.1 != first) {
                 return Err(Error(format!(
@@ -231,10 +230,9 @@ fn is_figure(text: &str) -> bool {
     !number.is_empty() && number.chars().all(is_in_number) && text.matches(char::is_alphabetic).count() <= 5
 }
 
-/// Whether a column's `texts` are zeros, and perhaps blanks.
+/// Whether a column's `texts` have a zero and no other number. The rest may be blanks, or words such as "n/a".
 pub fn is_zero(texts: &[String]) -> bool {
-    let mut said = texts.iter().filter(|it| it.contains(char::is_alphanumeric)).peekable();
-    said.peek().is_some() && said.all(|it| is_figure(it) && !it.contains(|c| ('1'..='9').contains(&c)))
+    texts.iter().any(|it| is_figure(it)) && !texts.iter().any(|it| it.contains(|c| ('1'..='9').contains(&c)))
 }
 
 fn has_figure(value: &Value) -> bool {

@@ -297,3 +297,21 @@ fn a_fee_that_was_zero_in_every_sample_is_in_no_false_total() {
         "900.00 in, 712.00 out"
     );
 }
+
+#[test]
+fn neither_a_running_balance_nor_a_word_lets_an_unseen_fee_be_guessed() {
+    let file = |fee: &str| {
+        csv(&format!(
+            "Date,Text,Amount,Fee,Balance / 02,Wire #,-700.00,{fee},300.00 / 14,Pay,900.00,0.00,1200.00"
+        ))
+    };
+    let drafted =
+        |fee: &str, said: &str| draft(&samples(&file(fee)), &format!("{PLAIN}; status=none; {said}"));
+    for said in ["debit=Fee", "free Fee"] {
+        assert_refused(drafted("0.00", &format!("balance=Balance; {said}")), "zero in every sample");
+        assert_refused(drafted("n/a", &format!("free Balance; {said}")), "zero in every sample");
+    }
+    let held = drafted("0.00", "balance=Balance").unwrap();
+    assert_eq!(totals(&held, &file("0.00")), "900.00 in, 700.00 out");
+    assert!(report(&held, &file("35.00")).is_err());
+}
