@@ -26,6 +26,25 @@ const MAX_WORDINGS: usize = 8;
 /// An item's texts and numbers, each after the keys that lead to it.
 type Leaves<'n> = Vec<(String, &'n str)>;
 
+/// A value in a list, which may be a map.
+#[derive(Clone, Copy)]
+struct Item<'n> {
+    /// Its key in a map.
+    key: Option<&'n str>,
+    node: &'n Node,
+}
+
+impl<'n> Item<'n> {
+    fn all_of(list: &'n Node) -> Vec<Self> {
+        let key = |position: usize| list.members().get(position).map(|it| it.0.as_str());
+        list.children().into_iter().enumerate().map(|(at, node)| Self { key: key(at), node }).collect()
+    }
+
+    fn leaves(self) -> Leaves<'n> {
+        self.key.map(|key| ("(key)".to_owned(), key)).into_iter().chain(leaves(self.node)).collect()
+    }
+}
+
 impl Skeleton {
     /// Asks about each item that may be a heading.
     pub(super) fn review_headings(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
@@ -80,16 +99,17 @@ impl Skeleton {
         if offers(self.own(&path[..depth]).with_only(Some(path[depth]))) <= elsewhere {
             return Vec::new();
         }
-        let items = Vec::from_iter(lists.iter().map(|list| list.children()));
+        let items = Vec::from_iter(lists.iter().map(|list| Item::all_of(list)));
         let all = || items.iter().flatten().copied().zip(counts.iter().flatten().copied());
         let rows = Rows::new(all(), &self.telling(interview, path, depth));
-        let read = self.keys_in_row(path, depth, self.fields.iter().map(|it| &it.1));
+        let figures = self.fields.iter().filter(|it| [Kind::Amount, Kind::Date].contains(&it.0.kind));
+        let figures = self.keys_in_row(path, depth, figures.map(|it| &it.1));
         let is_capped = interview.is_only_capped(&field.name);
-        let is_doubted = |&(item, counts): &(&Node, bool)| match (counts, is_capped) {
-            (true, _) => !is_capped && rows.has_words_of_the_bank(item, &read),
+        let is_doubted = |&(item, counts): &(Item, bool)| match (counts, is_capped) {
+            (true, _) => !is_capped && rows.has_words_of_the_bank(item, &figures),
             // A limit shows its author each amount that it leaves out.
             (false, true) => {
-                let amounts = self.follow(path, depth + 1..path.len(), vec![item]);
+                let amounts = self.follow(path, depth + 1..path.len(), vec![item.node]);
                 !amounts.iter().filter_map(|it| it.text()).any(|it| it.contains(char::is_numeric))
             }
             (false, false) => true,
@@ -149,11 +169,11 @@ struct Rows {
 }
 
 impl Rows {
-    fn new<'n>(items: impl Iterator<Item = (&'n Node, bool)>, telling: &[String]) -> Self {
+    fn new<'n>(items: impl Iterator<Item = (Item<'n>, bool)>, telling: &[String]) -> Self {
         let mut rows = Self { telling: telling.to_vec(), count: 0, words: BTreeMap::new() };
         for (item, _) in items.filter(|it| it.1) {
             rows.count += 1;
-            let words = leaves(item).into_iter().map(|(key, text)| (key, without_figures(text)));
+            let words = item.leaves().into_iter().map(|(key, text)| (key, without_figures(text)));
             BTreeSet::from_iter(words).into_iter().for_each(|it| *rows.words.entry(it).or_default() += 1);
         }
         rows
@@ -161,10 +181,10 @@ impl Rows {
 
     /// A line for each wording of the `doubted` items, which starts with the words that not every row has. Each sort of item has
     /// its own share of the lines, so nicknames don't crowd a heading out, and a wording that recurs comes first.
-    fn examples(&self, doubted: &[&Node]) -> Vec<String> {
+    fn examples(&self, doubted: &[Item]) -> Vec<String> {
         let mut sorts: BTreeMap<Leaves, BTreeMap<String, Vec<&Node>>> = BTreeMap::new();
         for &item in doubted {
-            let own = leaves(item);
+            let own = item.leaves();
             let sort = own
                 .iter()
                 .map(|(key, text)| (key.clone(), if self.telling.contains(key) { *text } else { "" }));
@@ -173,7 +193,7 @@ impl Rows {
                 it.1.contains(char::is_alphabetic) && self.words.get(it).is_none_or(|&rows| rows < self.count)
             });
             let wording = String::from_iter(new.map(|it| format!("{} {:?} ", it.0, shortened(&it.1))));
-            sorts.entry(sort.collect()).or_default().entry(wording).or_default().push(item);
+            sorts.entry(sort.collect()).or_default().entry(wording).or_default().push(item.node);
         }
         let lines = |wordings: BTreeMap<String, Vec<&Node>>| {
             let mut wordings = Vec::from_iter(wordings);
@@ -186,16 +206,17 @@ impl Rows {
         sorts.into_values().flat_map(lines).collect()
     }
 
-    /// Whether `item` has a free text that other rows have too, though not all. Fields have the keys that are `read`.
-    fn has_words_of_the_bank(&self, item: &Node, read: &[String]) -> bool {
+    /// Whether `item` has a free text that other rows have too, though not all. Only the keys of `figures`, which
+    /// are amounts and dates, can't spell a heading.
+    fn has_words_of_the_bank(&self, item: Item, figures: &[String]) -> bool {
         let is_shared = |(key, text): (String, &str)| {
             !self.telling.contains(&key)
-                && !read.contains(&key)
+                && !figures.contains(&key)
                 && is_said(text)
                 && text.contains(char::is_alphabetic)
                 && (2..self.count).contains(&self.words[&(key, without_figures(text))])
         };
-        leaves(item).into_iter().any(is_shared)
+        item.leaves().into_iter().any(is_shared)
     }
 }
 

@@ -138,9 +138,10 @@ fn a_broken_page_or_a_missing_value_is_named() {
 }
 
 #[test]
-fn an_id_that_every_row_repeats_needs_no_question() {
+fn an_id_that_every_row_repeats_is_not_taken_for_the_rows_own() {
     let of = |owner| statement(&[(1, owner, "1.00"), (2, owner, "400.00"), (3, owner, "2.00")]);
-    let said = "id owner=a7; id tx=2; amount pay=400.00; set pay.sum_at_least=403; free rest";
+    let said =
+        "id owner=a7; id tx=2; amount pay=400.00; set pay.sum_at_least=403; free pay.headings; free rest";
     draft(JSON, &[&of("a7"), &of("b8")], said).judge(&[&of("c9")], &[&statement(&[(1, "c9", "400.00"); 2])]);
 }
 

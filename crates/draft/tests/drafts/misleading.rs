@@ -60,7 +60,7 @@ fn a_period_that_equals_the_number_of_rows_is_asked_about_and_held() {
         json!({"months": months, "rows": rows}).to_string()
     };
     let pages = [&*page(3, 4000), &page(3, 10)];
-    let said = "id tx=t0; amount pay=4000; set pay.like=1234; set pay.sum_at_least=9000";
+    let said = "id tx=t0; amount pay=4000; set pay.like=1234; set pay.sum_at_least=9000; free pay.headings";
     assert_eq!(draft(JSON, &pages, said).asked(), ["months"]);
     draft(JSON, &pages, &format!("{said}; hold months")).judge(&[&page(3, 3000)], &[&page(12, 800)]);
 }

@@ -32,7 +32,7 @@ fn a_list_keeps_the_rows_that_it_needed() {
         (json!({"take": "all", "most": 8, "end": {"fewer_than": 9}}), payments(&["2500.00", "-90000.00"])),
     ] {
         let request = json!({"json": [{"id": "{tx}", "kind": "{any}", "sum": "{pay}"}], "lists": {"": list}});
-        redraft(request, JSON, three, "").judge(&[three], &[&misleading]);
+        redraft(request, JSON, three, "free pay.headings").judge(&[three], &[&misleading]);
     }
 }
 

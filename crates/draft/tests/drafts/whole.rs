@@ -287,6 +287,28 @@ fn a_heading_with_an_amount_is_doubted_under_a_floor_though_that_has_a_cap_too()
 }
 
 #[test]
+fn a_heading_is_doubted_in_a_key_that_a_field_reads_and_as_the_key_of_a_map() {
+    let customers = [("Ann", "Roof", "300.50", "Car"), ("Bob", "Trip", "812.25", "Boat")];
+    let said = "name holder=Ann; amount funds=300.50; set funds.at_least=200; set funds.list2=2; free rest";
+    let listed = |titles: [&str; 2], field: &str| {
+        let pages = [0, 1].map(|at| {
+            let (name, first, sum, last) = customers[at];
+            let rows = [(first, sum), (titles[at], "0.00"), (last, "41.00")];
+            json!({"name": name, "items": rows.map(|(nick, sum)| json!({"nick": nick, "sum": sum}))})
+        });
+        of_json(pages, &format!("{said}; {field} nick=Roof"))
+    };
+    for field in ["id", "name"] {
+        listed(["Loans", "Loans"], field).doubts("funds.headings", "Loans");
+        listed(["Gifts", "Spare"], field).text();
+    }
+    let mapped = customers.map(|(name, first, sum, last)| {
+        json!({"name": name, "items": {first: {"sum": sum}, "Loans": {"sum": "0.00"}, last: {"sum": "41.00"}}})
+    });
+    of_json(mapped, &format!("{said}; free items.keys")).doubts("funds.headings", "Loans");
+}
+
+#[test]
 fn a_title_that_only_the_first_row_under_it_has_is_doubted() {
     for none in [Value::Null, "".into()] {
         let row = |number: usize, title: Value, sum: &str| json!({"no": number.to_string(), "title": title, "sum": sum});

@@ -157,7 +157,7 @@ fn a_hidden_total_over_pages_is_asked_about_ids_that_may_be_positions() {
         let request = json!({"url": "https://bank.example/pay?page={{page}}", "pages": 3, "headers": {"Cookie": "sid={{sid}}"}});
         let file = json!({"version": 4, "link_by_login": true, "requests": [request]}).to_string();
         let said = answers(
-            "set income.sum_at_least=500; set income.list2=2; set no.list2=2; free rest; free income.moved",
+            "set income.sum_at_least=500; set income.list2=2; set no.list2=2; free rest; free income.moved; free income.headings",
         );
         finish(Draft::new(&file, pointers.into(), None, NOW_MS).unwrap(), &samples, &said)
     };
