@@ -62,9 +62,14 @@ impl Template {
         let balances = || fields.iter().filter(is_balance).filter_map(|it| Some((*it.requests.first()?, it)));
         let is_movable = |&(request, field): &(usize, &Declared)| {
             let has_pages = self.pages_of(request).nth(1).is_some();
-            // One picked row may stand on any page.
-            let has_rows =
-                !field.is_picked || field.show || field.tests.keys().any(|it| it.starts_with("sum_"));
+            // One picked row may stand on any page, unless another amount may then stand on a different one.
+            let is_apart = |(at, other): (usize, &Declared)| {
+                at == request && other.name != field.name && !shares_row(other, field)
+            };
+            let has_rows = !field.is_picked
+                || field.show
+                || field.tests.keys().any(|it| it.starts_with("sum_"))
+                || balances().any(is_apart);
             (has_pages && field.in_list && has_rows || balances().any(|it| it.0 < request))
                 && !self.requests[request].allow_moved_funds
         };

@@ -68,6 +68,27 @@ fn amounts_without_a_date_count_over_several_fetches_only_if_their_author_allows
 }
 
 #[test]
+fn a_picked_row_can_be_moved_to_another_page_only_beside_an_amount_of_another_row() {
+    let floor = json!({"type": "amount", "like": "1234", "at_least": "5000"});
+    let movable = |json: Value, lists: &[&str], amounts: &[&str]| {
+        let mut template = income();
+        template["version"] = 4.into();
+        template["fields"] = json!({"owner": template["fields"]["owner"]});
+        amounts.iter().for_each(|name| template["fields"][name] = floor.clone());
+        template["requests"][0]["json"] = json;
+        template["requests"][0]["lists"] =
+            lists.iter().map(|&it| (it, json!({"take": "some", "most": 1}))).collect();
+        Loan::new(&template).template.movable_funds(false).len()
+    };
+    let (one, two) = (json!([{"sum": "{one}"}]), json!([{"sum": "{two}"}]));
+    let both = ["one", "two"];
+    assert_eq!(movable(json!({"of": "{owner}", "a": one, "b": two}), &["/a", "/b"], &both), 2);
+    assert_eq!(movable(json!({"of": "{owner}", "a": one, "b": "{two}"}), &["/a"], &both), 1);
+    assert_eq!(movable(json!({"of": "{owner}", "a": [{"x": "{one}", "y": "{two}"}]}), &["/a"], &both), 0);
+    assert_eq!(movable(json!({"of": "{owner}", "a": one}), &["/a"], &["one"]), 0);
+}
+
+#[test]
 fn an_amount_can_be_moved_whatever_a_proof_says_of_it() {
     for (bounds, is_movable) in [
         (json!({"at_least": "5000", "at_most": "10000000"}), true),
