@@ -247,6 +247,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Balances that checked nothing excused an unseen fee](balances-excused-an-unseen-fee.md)
 - [A heading of JSON stood in a key that a field reads](a-heading-stood-in-a-read-key.md)
 - [Two picked rows came from two pages](two-picked-rows-on-two-pages.md)
+- [An assurance in a further request voided amendments](a-further-assurance-voided-amendments.md)
 - [A placeholder paired two people under `unique`](a-placeholder-paired-under-unique.md)
 - [A padded request could lose a header](a-padded-request-lost-a-header.md)
 - [A trial and a check said less than the verifier](a-trial-and-a-check-said-too-little.md)

@@ -13,20 +13,34 @@ use crate::{
 
 /// A request's keys that are only its author's word to a verifier. They change nothing that is sent or proved.
 const ASSURANCES: [&str; 3] = ["no_skipped_debts", "allow_moved_funds", "no_missing_rows"];
+/// Each set of assurances costs a hash. Of more than these, those of one key are taken to have been added together.
+const MAX_APART: usize = 8;
 
 impl Template {
     /// Whether a proof of `other` is a proof of this template too, since they differ at most in their authors'
     /// assurances. A verifier takes those from its own template alone.
     pub fn proves_the_same_as(&self, other: &Self) -> bool {
-        hash_without(self.members.clone(), &ASSURANCES) == hash_without(other.members.clone(), &ASSURANCES)
+        let [own, other] = [self, other].map(|it| hash_without(it.members.clone(), &it.assurances()));
+        own == other
     }
 
     /// Its [signed hash](Template::signed_hash), and each that it may have had before its author added some assurances.
     pub(crate) fn earlier_hashes(&self) -> impl Iterator<Item = [u8; 32]> {
-        (0..1 << ASSURANCES.len()).map(|set: usize| {
-            let added = (0..).zip(ASSURANCES).filter(|(bit, _)| set >> bit & 1 == 1).map(|it| it.1);
-            hash_without(self.signed_members(), &Vec::from_iter(added))
+        let all = self.assurances();
+        let are_apart = all.len() <= MAX_APART;
+        let steps = Vec::from_iter(all.chunk_by(|a, b| !are_apart && a.0 == b.0).map(<[_]>::to_vec));
+        (0..1 << steps.len()).map(move |set: usize| {
+            let added = (0..).zip(&steps).filter(|(bit, _)| set >> bit & 1 == 1).flat_map(|it| it.1);
+            hash_without(self.signed_members(), &Vec::from_iter(added.copied()))
         })
+    }
+
+    /// Each assurance that its file has, with its request's index.
+    fn assurances(&self) -> Vec<(&'static str, usize)> {
+        let requests = self.members.iter().find(|it| it.0 == "requests");
+        let Some((_, Json::Array(requests))) = requests else { return Vec::new() };
+        let has = |&(key, at): &(&str, usize)| matches!(&requests[at], Json::Object(keys) if keys.iter().any(|it| it.0 == key));
+        ASSURANCES.iter().flat_map(|&key| (0..requests.len()).map(move |at| (key, at))).filter(has).collect()
     }
 
     fn closed_shape(&self) -> Option<&Shape> {
@@ -119,11 +133,11 @@ impl Template {
 }
 
 /// The hash that a template of these `members` had before its requests got these `assurances`.
-fn hash_without(mut members: Vec<(String, Json)>, assurances: &[&str]) -> [u8; 32] {
+fn hash_without(mut members: Vec<(String, Json)>, assurances: &[(&str, usize)]) -> [u8; 32] {
     if let Some((_, Json::Array(requests))) = members.iter_mut().find(|it| it.0 == "requests") {
-        for request in requests {
+        for (at, request) in requests.iter_mut().enumerate() {
             if let Json::Object(keys) = request {
-                keys.retain(|(key, _)| !assurances.contains(&key.as_str()));
+                keys.retain(|(key, _)| !assurances.contains(&(key.as_str(), at)));
             }
         }
     }

@@ -89,6 +89,21 @@ fn a_picked_row_can_be_moved_to_another_page_only_beside_an_amount_of_another_ro
 }
 
 #[test]
+fn an_amendment_outlasts_an_assurance_that_a_further_request_gets() {
+    let requests = ["/a", "/b"].map(|path| request(path, json!({"of": "{owner}"})));
+    let mut template = json!({"version": 4, "link": "owner", "holes": {"token": "random"}, "requests": requests,
+        "fields": {"owner": income()["fields"]["owner"]}});
+    let author = blindnotary_trust::SecretKey::generate();
+    let mut amendments = Vec::new();
+    for (request, key) in [(0, "allow_moved_funds"), (1, "allow_moved_funds"), (1, "no_missing_rows")] {
+        amendments.push(blindnotary_template::Amendment::sign(&Loan::new(&template).template, [], &author));
+        template["requests"][request][key] = true.into();
+        let signed = Loan::new(&template).template.signed(&author);
+        amendments.iter().for_each(|it| it.check(&signed, &[]).unwrap());
+    }
+}
+
+#[test]
 fn an_amount_can_be_moved_whatever_a_proof_says_of_it() {
     for (bounds, is_movable) in [
         (json!({"at_least": "5000", "at_most": "10000000"}), true),
