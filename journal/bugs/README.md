@@ -248,6 +248,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A heading of JSON stood in a key that a field reads](a-heading-stood-in-a-read-key.md)
 - [Two picked rows came from two pages](two-picked-rows-on-two-pages.md)
 - [An assurance in a further request voided amendments](a-further-assurance-voided-amendments.md)
+- [An amendment swapped the titles of a value that the outline did not see](titles-of-an-unseen-rival.md)
 - [A placeholder paired two people under `unique`](a-placeholder-paired-under-unique.md)
 - [A padded request could lose a header](a-padded-request-lost-a-header.md)
 - [A trial and a check said less than the verifier](a-trial-and-a-check-said-too-little.md)

@@ -165,12 +165,15 @@ before(async () => {
     );
   }
   const lacking = SAVINGS.map((line) =>
-    line.replace("<h2>Recent activity</h2>", "").replace("{sum}</b>", "{sum}</b><i>Insured</i>"),
+    line
+      .replace("<h2>Recent activity</h2>", "")
+      .replace("{skip}</h1>", "{holder}</h1>")
+      .replace("{sum}</b>", "{skip}</b><i>Insured</i>"),
   );
   write("edited", {
     max_age: "1h",
     requests: [{ ...savings, outline: lacking }],
-    fields: { sum: { ...amount, at_least: "1" } },
+    fields: { holder: { type: "name", show: true } },
   });
   demo.run("template", "sign", "edited.json", "--key", "key.pem");
   prove("edited", "--template", "edited.json", ...bob);

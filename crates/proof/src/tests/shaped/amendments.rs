@@ -246,12 +246,11 @@ fn only_the_offline_key_accepts_a_heading_of_rows_that_count() {
     template["requests"][0]["lists"] = json!({"accounts": {"take": "one"}});
     template["fields"]["funds"] = json!({"type": "amount", "like": "1234.56", "at_least": "5000"});
     let honest = page("<li>1.00</li><li>9000.00</li>").replace("{holder}", "Ann Archer");
-    for (old, new) in [
-        ("Deposits", "Cards"),
-        ("<ul>", "<h3>Cards</h3><ul>"),
-        ("<h2>Deposits</h2>", ""),
-        ("<ul>", "<ul class=\"cards\">"),
-    ] {
+    for (old, new) in [("Deposits", "Cards"), ("<h2>Deposits</h2>", ""), ("<ul>", "<ul class=\"cards\">")] {
+        let judged = Office::judges(&template, &html(&honest.replace(old, new)));
+        assert_eq!(judged, (vec![Standing::NeedsTemplate], false), "{new}");
+    }
+    for (old, new) in [("<ul>", "<h3>Cards</h3><ul>"), ("<h2>", "<b>Cards</b><h2>")] {
         let mut office = Office::new(&template);
         let proof = office.proof(&html(&honest.replace(old, new)));
         let name = name_of(&office.changes(&proof)[0]);
@@ -263,7 +262,7 @@ fn only_the_offline_key_accepts_a_heading_of_rows_that_count() {
         assert_eq!(office.standings(&proof), []);
     }
     let mut office = Office::new(&template);
-    let footer = office.proof(&html(&honest.replace("Goodbye", "Thank you")));
+    let footer = office.proof(&html(&honest.replace("Goodbye", "Goodbye<i>Thank you</i>")));
     office.accept(name_of(&office.changes(&footer)[0])).unwrap();
     assert_eq!(office.standings(&footer), []);
 }

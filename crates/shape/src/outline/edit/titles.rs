@@ -1,17 +1,16 @@
 //! The titles of columns, which say which value of a row a field reads.
 //!
 //! Where two columns change places, an outline sees only that their titles have changed. Those can stand anywhere, have
-//! any markup and get any words. So beside several values, an amendment takes nothing away and replaces nothing.
+//! any markup and get any words. So beside an amount or rows, an amendment takes nothing away and replaces nothing.
 
 use super::alike::constant_words;
 use super::labels::is_text;
-use super::standing::{Judged, outside_rows};
+use super::standing::Judged;
 use super::{Effect, tokens};
-use crate::language::Kind;
-use crate::outline::tree::{Form, Node, Role, Sequence};
+use crate::outline::tree::{Form, Node, Sequence};
 
 impl Judged<'_> {
-    /// Whether it may change a title, while some field has another value beside it.
+    /// Whether it may change a title of an amount or of a row's field.
     pub(super) fn may_move_titles(&self) -> bool {
         // A browser shows nothing of a page's head.
         let around = &self.spot.sequence.around;
@@ -23,20 +22,13 @@ impl Judged<'_> {
             }
             Effect::Omit(_) | Effect::Swap(_) => true,
         };
-        may_retitle && !is_in_head && self.has_columns(&nodes)
+        may_retitle && !is_in_head && self.has_titled_field(&nodes)
     }
 
-    /// Whether a row has a field and another value, or the rest of the page has an amount and another value that could
-    /// be one. No markup says which of those are columns.
-    fn has_columns(&self, nodes: &[&Node]) -> bool {
-        let lists = nodes.iter().filter(|it| matches!(it.form, Form::Rows { .. }));
-        let mut rows = lists.flat_map(|it| it.sequences()).filter(|it| it.holds.counts);
-        let rest = outside_rows(self.root);
-        let is_name =
-            |role: &Role| role.field().is_some_and(|it| matches!(self.shape.fields[it].kind, Kind::Name));
-        rows.any(|row| values(&row.descendants()).len() > 1)
-            || rest.iter().any(|it| self.has_amount(it))
-                && values(&rest).iter().filter(|it| !is_name(it)).count() > 1
+    /// Whether the outline has an amount, or rows with fields. A rival value can stand where no outline sees it: in an
+    /// attribute, a skipped part or a constant.
+    fn has_titled_field(&self, nodes: &[&Node]) -> bool {
+        nodes.iter().any(|it| self.has_amount(it) || matches!(it.form, Form::Rows { .. }) && it.holds.counts)
     }
 
     fn is_in(&self, node: &Node) -> bool {
@@ -67,13 +59,6 @@ impl Judged<'_> {
 /// The name of an element, and nothing for any other node.
 fn name_of(node: &Node) -> &str {
     node.token().filter(|_| !is_text(node)).map_or("", |it| &it.name)
-}
-
-/// The fields and slots in the texts among these `nodes`.
-fn values(nodes: &[&Node]) -> Vec<Role> {
-    let texts = nodes.iter().filter(|it| is_text(it)).filter_map(|it| it.token());
-    let roles = texts.flat_map(|it| it.parts[0].own_holes()).map(|it| it.role);
-    roles.filter(|it| it.is_field() || it.is_slot()).collect()
 }
 
 fn varies(node: &Node) -> bool {

@@ -338,8 +338,11 @@ fn beside_a_list_of_all_no_amendment_changes_the_heading_of_unread_amounts() {
         all(),
     );
     let edits = rig.wherever(&swap("Cards")).into_iter().map(|it| it.shape.edits().next().unwrap().clone());
-    let amendable = edits.filter(|it| it.is_amendable).map(|it| it.old);
-    assert_eq!(Vec::from_iter(amendable), ["Debts", "Bye"]);
+    let edits = Vec::from_iter(edits);
+    assert!(edits.iter().any(|it| it.old == "Savings") && edits.iter().all(|it| !it.is_amendable));
+    let added = rig.wherever(&add("<i>Cards</i>"));
+    let added = Vec::from_iter(added.iter().flat_map(|it| it.shape.edits()).filter(|it| it.is_amendable));
+    assert!(added.iter().any(|it| it.before == "Bye") && added.iter().all(|it| it.after != "Savings"));
 }
 
 const DEBTS: &str = "<h1>Debts</h1><ul>{rows debts}<li>{text}<b>{debt}</b></li>{end}</ul>\
@@ -447,8 +450,9 @@ fn whatever_stands_before_an_amount_may_be_its_heading() {
         let edited = Rig::new(&outline, lists).wherever(&swap("Cards"));
         let swapped = |is_heading: bool| {
             let edits = edited.iter().flat_map(|it| it.shape.edits());
+            let edits = edits.filter(|it| [headings, others].concat().contains(&it.old.as_str()));
             Vec::from_iter(BTreeSet::from_iter(
-                edits.filter(|it| it.is_amendable && it.may_be_heading == is_heading).map(|it| it.old.as_str()),
+                edits.filter(|it| it.may_be_heading == is_heading).map(|it| it.old.as_str()),
             ))
         };
         assert_eq!([swapped(true), swapped(false)], [headings, others], "{outline}");

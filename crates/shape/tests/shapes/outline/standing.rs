@@ -71,8 +71,7 @@ fn a_neighbour_that_a_field_could_read_is_amendable_under_no_alignment() {
     for (outline, page) in [
         ("<p>Balance: {funds}</p>", "<p>Balance: $7,100.00</p><p>Closed on 3 May</p>"),
         ("<p>{funds}</p>", "<p>Closed today</p><p>$7,100.00</p>"),
-        ("<p>{funds}</p>", "<p>Balance: $7,100.00</p>"),
-        ("<p>{funds}</p><p>Insured</p>", "<p>$7,100.00</p><p>Insured</p><p>Closed on 3 May</p>"),
+        ("<p>{funds}</p><p>Insured</p>", "<p>$7,100.00</p><p>Insured</p><div>Closed on 3 May</div>"),
         ("<p class=\"user\">{holder}</p>", "<p class=\"user\">Ada Lee</p><p>Closed on 3 May</p>"),
     ] {
         assert!(is_amendable(outline, json!({}), page), "{page}");
@@ -189,17 +188,17 @@ fn no_amendment_renames_a_line_of_titles_that_stands_apart_from_one_amount() {
 }
 
 #[test]
-fn beside_rows_with_several_values_an_amendment_only_adds() {
+fn beside_rows_an_amendment_only_adds() {
     let frame = "<head><link rel=\"stylesheet\" href=\"/a.css\"></head>\
                  <nav><a>Home</a><a>Help</a></nav><main><h2>Accounts</h2>ROWS<p>Call us any time.</p></main>\
                  <footer><p>Thank you for banking with us.</p><p>Copyright 2026</p></footer>";
     let table = "<table><tr><th>Name</th><th>Balance</th></tr>[<tr><td><b>NAME</b><i>NO</i></td><td>OWN</td></tr>]</table>";
-    for (rows, has_columns) in [
-        (table, true),
-        ("<ul>[<li><b>NAME</b><i>NO</i><span>OWN</span></li>]</ul>", true),
-        ("<ul>[<li>OWN</li>]</ul>", false),
-        ("<div>[<dl><dt>Balance</dt><dd>OWN</dd><dt>Limit</dt><dd>OTHER</dd></dl>]</div>", true),
-        ("<div>[<p><b>OWN</b><i>OTHER</i></p>]</div>", true),
+    for rows in [
+        table,
+        "<ul>[<li><b>NAME</b><i>NO</i><span>OWN</span></li>]</ul>",
+        "<ul>[<li>OWN</li>]</ul>",
+        "<div>[<dl><dt>Balance</dt><dd>OWN</dd><dt>Limit</dt><dd>OTHER</dd></dl>]</div>",
+        "<div>[<p><b>OWN</b><i>OTHER</i></p>]</div>",
     ] {
         let filled = |values: [&str; 6]| {
             let names = ["[", "]", "NAME", "NO", "OWN", "OTHER"].into_iter().zip(values);
@@ -218,8 +217,7 @@ fn beside_rows_with_several_values_an_amendment_only_adds() {
             ("Call us", "Phone us", true),
             ("<p>Call us any time.</p>", "", true),
         ] {
-            let is_refused = may_retitle && has_columns;
-            assert_eq!(is_amendable(&outline, one(), &page.replace(old, new)), !is_refused, "{rows} {new}");
+            assert_eq!(is_amendable(&outline, one(), &page.replace(old, new)), !may_retitle, "{rows} {new}");
         }
     }
 }
@@ -289,6 +287,33 @@ fn no_amendment_moves_the_titles_of_a_single_row_whatever_else_it_has() {
 }
 
 #[test]
+fn no_amendment_moves_a_title_though_the_outline_sees_no_rival() {
+    for (rival, shown) in [
+        ("<input value=\"{like funds}\">", "<input value=\"$12.00\">"),
+        ("<ul>{rows}<li>{like funds}</li>{end}</ul>", "<ul><li>$12.00</li></ul>"),
+        ("<aside>{skip}</aside>", "<aside>$12.00</aside>"),
+        ("<i>0.00</i>", "<i>0.00</i>"),
+        ("", ""),
+    ] {
+        let outline = format!("<h2>Balance</h2><b>{{funds}}</b><h3>Limit</h3>{rival}");
+        let page = format!("<h2>Limit</h2><b>$9,000.00</b><h3>Balance</h3>{shown}");
+        let edited = Rig::new(&outline, json!({})).mended(&page);
+        assert!(edited.shape.edits().all(|it| !it.is_amendable), "{outline}");
+        let honest = format!("<p>Closed today</p><h2>Balance</h2><b>$9,000.00</b><h3>Limit</h3>{shown}");
+        assert!(is_amendable(&outline, json!({}), &honest), "{outline}");
+    }
+}
+
+/// Nothing tells such a title from a banner.
+#[test]
+#[should_panic(expected = "a new title is amendable")]
+fn known_issue_a_title_that_is_added_in_another_tag_is_amendable() {
+    let outline = "<div><span>Balance</span></div><p><b>{funds}</b><u>{like funds}</u></p>";
+    let page = "<div><em>Limit</em><span>Balance</span></div><p><b>$9,000.00</b><u>$12.00</u></p>";
+    assert!(!is_amendable(outline, json!({}), page), "a new title is amendable");
+}
+
+#[test]
 fn no_amendment_gives_the_label_of_an_amount_to_another_figure() {
     let below = "<div><b>{funds}</b><small>Balance</small></div>";
     let tile = |figure: &str, label: &str| format!("<div><b>{figure}</b><small>{label}</small></div>");
@@ -313,7 +338,6 @@ fn no_amendment_gives_the_label_of_an_amount_to_another_figure() {
     }
     for (outline, page) in [
         (below, tile("$7,100.00", "Balance") + "<p>Your limit is $9,000.00</p>"),
-        (below, tile("$7,100.00", "Your balance")),
         (&two, tile("$7,100.00", "Balance") + &tile("$9,000.00", "Limit") + "<p>Closed today</p>"),
     ] {
         assert!(is_amendable(outline, json!({}), &page), "{page}");
@@ -342,8 +366,8 @@ fn beside_a_list_of_all_no_amendment_covers_what_could_hide_a_debt_or_end_the_li
         ("Everyday", "Credit line", false),
         ("points", "overdrawn", false),
         ("products</p>", "products</p><a href=\"?more\"></a>", false),
-        ("No other products", "Your adviser is Rita Roe", true),
-        ("Loans", "Your loans", true),
+        ("products</p>", "products</p><aside>Your mortgage: $90,000.00</aside>", false),
+        ("products</p>", "products</p><aside>Your adviser is Rita Roe</aside>", true),
     ] {
         assert_eq!(is_amendable(outline, all(), &page.replace(old, new)), is_harmless, "{new}");
     }

@@ -117,8 +117,8 @@ fn xml_has_no_unseen_element() {
     let mut template = outlined(&page("{holder}", "{funds}"));
     template["requests"][0]["content_type"] = "application/xml".into();
     let (mut case, honest) = (Case::of(&template), page("Ann Archer", "$9,000.00"));
-    for (old, new) in [("USD", "MXN"), ("</a>", "<lien/></a>")] {
+    for (old, new, amended) in [("USD", "MXN", "changed"), ("</a>", "<lien/></a>", "valid")] {
         case.tells_apart(&honest, honest.replace(old, new), "changed");
-        assert_eq!(case.verdict(case.loan.proof(), &case.names()), "valid");
+        assert_eq!(case.verdict(case.loan.proof(), &case.names()), amended);
     }
 }
