@@ -249,6 +249,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Two picked rows came from two pages](two-picked-rows-on-two-pages.md)
 - [An assurance in a further request voided amendments](a-further-assurance-voided-amendments.md)
 - [An amendment swapped the titles of a value that the outline did not see](titles-of-an-unseen-rival.md)
+- [A drafted limit refused its own samples](a-draft-refused-its-own-samples.md)
 - [A placeholder paired two people under `unique`](a-placeholder-paired-under-unique.md)
 - [A padded request could lose a header](a-padded-request-lost-a-header.md)
 - [A trial and a check said less than the verifier](a-trial-and-a-check-said-too-little.md)

@@ -600,3 +600,48 @@ fn a_link_between_two_logins_is_drafted_only_with_the_authors_word_that_it_is_un
         desk.run(step).refused(1, "two logins");
     }
 }
+
+#[test]
+fn a_limit_on_tables_under_headings_is_met_by_its_own_sample() {
+    let desk = Desk::new();
+    for (name, deposits, loans) in [
+        ("Ann", &["6000.50", "40.00"][..], &["700.00"][..]),
+        ("Bob", &["812.25", "3.10", "95.00"], &["9300.00", "410.00"]),
+    ] {
+        let rows = |sums: &[&str]| String::from_iter(sums.iter().map(|it| format!("<tr><td>{it}</td></tr>")));
+        let tables = [("Deposits", deposits), ("Loans", loans)]
+            .map(|(title, sums)| format!("<h2>{title}</h2><table>{}</table>", rows(sums)));
+        desk.write(
+            &format!("{name}.html"),
+            &format!("<html><h1>{name}</h1><main>{}</main></html>", tables.concat()),
+        );
+    }
+    let mut line =
+        "draft request.json -o t.json --name holder=Ann --amount debt=700.00 --set debt.sum_at_most=100000"
+            .to_owned();
+    for _ in 0..9 {
+        let said = desk.run(&format!("{line} --response Ann.html --next --response Bob.html"));
+        if desk.read("t.json").is_some() {
+            break;
+        }
+        for question in said.json(2)["questions"].as_array().unwrap() {
+            let name = question["name"].as_str().unwrap_or_default();
+            let variants = question["variants"].as_array().into_iter().flatten();
+            line.extend(variants.filter(|it| it["is_open"] == true).map(|it| {
+                let is_deposit = it["text"].as_str().unwrap().contains("Deposits");
+                let answer = if is_deposit { "uncounted" } else { "harmless" };
+                format!(" --{answer} {}", it["name"].as_str().unwrap())
+            }));
+            line += &match name {
+                "" => String::new(),
+                "debt.end" => " --set debt.end=fewer_than:50".to_owned(),
+                _ if name.contains(".list") => format!(" --set {name}=2"),
+                _ => format!(" --free {name}"),
+            };
+        }
+    }
+    // Bob has the longest list, which may be where the bank cuts it.
+    assert_eq!(desk.run("try t.json --response Ann.html").ok()["customers"][0]["new_names"], json!([]));
+    desk.write("Eve.html", &desk.read("Ann.html").unwrap().replace("700.00", "700000.00"));
+    desk.run("try t.json --response Eve.html").refused(1, "debt");
+}

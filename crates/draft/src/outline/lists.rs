@@ -1,6 +1,6 @@
 //! Writing an outline's lists: rows without fields, rows that count, and sections of those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 
@@ -117,7 +117,10 @@ impl Writer<'_, '_, '_> {
             kinds = vec![&row.loose];
         }
         let mut counted = forms::group(&self.declare(&row, runs, place)?, &kinds);
-        if takes_all && row.fields.is_empty() && !row.never_counts {
+        // Sections are counted by the page, which says nothing of a list that a page has several times.
+        let pages = BTreeSet::from_iter(place.rows.iter().map(|it| it.page));
+        let is_once = place.scope == Scope::Page || pages.len() == place.rows.len();
+        if takes_all && is_once && row.fields.is_empty() && !row.never_counts {
             let mut sections = Vec::new();
             for option in self.usual_titles(title.as_ref(), runs) {
                 let pin = title.iter().map(|it| (it.key.clone(), option));

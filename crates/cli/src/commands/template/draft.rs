@@ -169,6 +169,12 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
             );
             output.note(escape(&line));
         }
+        let is_edited = trial.new_names.iter().any(|new| new.place.contains("/outline#"));
+        if is_edited && session.answers.omit.is_empty() {
+            let problem =
+                "nothing is written, since this sample would get the verdict `changed` under these answers";
+            return Err(of_customer(number, Failure::local("template", problem)));
+        }
         if trial.new_names.iter().any(|new| new.place.contains("/outline") || new.place.contains("/table/")) {
             output.note(format_args!(
                 "  Customer {number} gets the verdict `changed`. `template try` says why."
