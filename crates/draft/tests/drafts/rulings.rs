@@ -197,6 +197,12 @@ fn a_prover_picks_no_row_that_adds_up_its_neighbours_whatever_its_words() {
     misleading.iter().for_each(|rows| with_totals().judge(&[], &[&table(rows)]));
 }
 
+#[test]
+#[should_panic(expected = "Roof")]
+fn known_issue_an_account_that_adds_up_its_neighbours_by_chance_is_not_picked() {
+    with_totals().judge(&[&table("A|$2,000.00;B|$3,000.00;Roof|$5,000.00")], &[]);
+}
+
 /// The readers pass over the rows that aren't picked.
 #[test]
 #[should_panic(expected = "a total passes")]
