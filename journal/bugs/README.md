@@ -511,6 +511,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`--allow reads` still sent GETs that act](allowing-reads-sent-gets-that-act.md)
 - [A thief who signed while the notary was down raised no alarm](a-thief-signed-while-the-notary-was-down.md)
 - [A borrower with old files accepted a revoked notary](old-files-accepted-a-revoked-notary.md)
+- [A notary without the log's word counted as a failed dial](a-missing-word-was-a-failed-dial.md)
 - [A draft that a script ran published shared text unasked](a-script-published-shared-text.md)
 - [A proof showed a login that stood in two fonts, two streams, an archive or Base32](login-in-two-fonts-or-base32.md)
 

@@ -8,7 +8,7 @@
 
 **Fix.** It stores the count before each registration, and compares at its start.
 
-**Cost.** One synced write for each rotation. A folder that is put back from a backup raises one false alarm.
+**Cost.** One synced write for each rotation. A folder that is put back from a backup raises one false alarm. So does a spell on 0.6.0, which registers keys without writing the file. The log shows those just as it shows a thief's.
 
 **What remains.** A notary that can write nowhere, or never starts again, raises none.
 

@@ -12,7 +12,7 @@ use blindnotary_decisions::{Error, Kind, Party, choice::Reply, machine::Refused}
 use blindnotary_proof::Statement;
 use blindnotary_transport::{Platform, platform::dialling::DialError};
 use blindnotary_trust::{Attestation, Place, RootKey, SessionId};
-use blindnotary_wire::{Hello, Lookup, Message, Priority, Refusal};
+use blindnotary_wire::{Hello, Lookup, Message, Priority, Reason, Refusal};
 use parking_lot::Mutex;
 
 use self::{
@@ -25,6 +25,8 @@ use crate::context::{Context, minute::Download};
 
 /// How far a notary's clock and this machine's may move apart during one session.
 const DRIFT: Duration = Duration::from_secs(10);
+/// How long a notary without the log's word is left alone, which is what it would ask for.
+const NO_WORD_MS: u32 = 1000;
 
 /// One fetch's way to a fleet.
 pub struct Fleet {
@@ -162,12 +164,18 @@ impl Fleet {
 }
 
 /// Sends a message and reads its answer. A refusal is left in the turn, for the proof's other sessions.
+///
+/// A notary without the log's word gets no message, since each has the ticket. It counts as having refused for lack of the log.
 async fn ask<P: Platform>(
     context: &Context<P>,
     (notary, mut turn): (&Notary<P>, Turn),
     message: Message,
     phase: Phase,
 ) -> Result<Message, Rebuff> {
+    if !notary.stands {
+        let (reason, retry_after_ms) = (Reason::LogUnavailable, Some(NO_WORD_MS));
+        return Err(Rebuff::Refused(Refusal { reason, retry_after_ms, others: Vec::new(), place: None }));
+    }
     let is_hello = matches!(message, Message::Hello(_));
     notary.link.send_message(message);
     if is_hello {

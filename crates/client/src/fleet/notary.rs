@@ -32,7 +32,7 @@ use blindnotary_transport::{
     },
 };
 use blindnotary_trust::{Certificate, RootKey, SessionId, Standing};
-use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Reason, Side};
+use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Load, Message, Reason, Side};
 use futures::FutureExt;
 use futures_rustls::client::TlsStream;
 use parking_lot::Mutex;
@@ -120,6 +120,8 @@ pub struct Notary<P: Platform> {
     pub link: Connection<TlsStream<Metered<P::Stream>>>,
     /// By how much to stretch the silence that is put up with.
     pub patience: u32,
+    /// Whether it showed the log's recent word. Otherwise it may be a thief, and is told nothing.
+    pub stands: bool,
     pulse: Mutex<Pulse>,
     irreplaceable: AtomicBool,
     dials: Dials,
@@ -186,14 +188,18 @@ impl<P: Platform> Notary<P> {
                     );
                     Err(other_version(&cause))
                 }
-                Ok(Message::Greeting(greeting)) => {
+                Ok(Message::Greeting(mut greeting)) => {
                     let (first, second) = (connected - started, platform.now() - connected);
                     let standing = match link.recv_message().await {
                         Ok(Message::Standing(standing)) => standing,
                         Ok(_) => None,
                         Err(fault) => return Err(unreachable(&fault, true)),
                     };
-                    check_standing(standing, &trust.root(), &certificate, address, platform.wall_clock())?;
+                    let now = platform.wall_clock();
+                    let stands = stands(standing, greeting.load, &trust.root(), &certificate, address, now)?;
+                    if !stands {
+                        greeting.load = Load::CLOSED;
+                    }
                     let notary = Self {
                         address: address.to_owned(),
                         name: certificate.name().to_owned(),
@@ -202,6 +208,7 @@ impl<P: Platform> Notary<P> {
                         round_trip: if first < NEARBY { second / 2 } else { first.min(second) },
                         link,
                         patience: 1,
+                        stands,
                         pulse: Mutex::default(),
                         irreplaceable: false.into(),
                         dials: dials.clone(),
@@ -419,35 +426,37 @@ impl<P: Platform> Notary<P> {
     }
 }
 
-/// Fails unless the log has lately said that the notary with this `certificate` stands. That shuts out a thief of a revoked
+/// Whether the log has lately said that the notary with this `certificate` stands. That shuts out a thief of a revoked
 /// key, however old the borrower's files are. `now` may be as wrong as a session's time allows.
-fn check_standing(
+///
+/// An honest notary that lacks the log or the time has no word, or an old one, and its `load` says that it admits nobody.
+/// This fails for a word that such a notary wouldn't show.
+fn stands(
     standing: Option<Box<Standing>>,
+    load: Load,
     root: &RootKey,
     certificate: &Certificate,
     address: &str,
     now: Duration,
-) -> Result<(), DialError> {
-    let error = |kind: Kind, party, cause: &str| {
-        Error::new(kind, party, format!("the notary {} ({address}) {cause}", certificate.name()))
+) -> Result<bool, DialError> {
+    let error = |kind: Kind, cause: &str| {
+        Error::new(kind, Party::Notary, format!("the notary {} ({address}) {cause}", certificate.name()))
     };
-    let Some(standing) = standing else {
-        let cause = "can't reach the issuance log, or has been revoked";
-        let error = error(Reason::LogUnavailable.label().into(), Party::Log, cause).transient();
-        return Err(DialError { error, worth_retrying: true });
-    };
+    let Some(standing) = standing else { return Ok(false) };
     let distance = standing.distance(now.as_millis() as u64);
     let error = if standing.verify(root, certificate).is_err() {
-        error(Kind::UntrustedNotary, Party::Notary, "shows a false word of the log that it isn't revoked")
-    } else if distance >= Standing::LIFETIME + Duration::from_secs(MAX_SKEW_HOURS * 3600) {
+        error(Kind::UntrustedNotary, "shows a false word of the log that it isn't revoked")
+    } else if distance < Standing::LIFETIME + Duration::from_secs(MAX_SKEW_HOURS * 3600) {
+        return Ok(true);
+    } else if load == Load::CLOSED {
+        return Ok(false);
+    } else {
         let cause = format!(
             "was last vouched for by the log {} hours from this machine's time, so it may have been revoked (is this \
              machine's date right?)",
             distance.as_secs() / 3600
         );
-        error(Kind::Clock, Party::Notary, &cause)
-    } else {
-        return Ok(());
+        error(Kind::Clock, &cause)
     };
     Err(DialError { error, worth_retrying: false })
 }
