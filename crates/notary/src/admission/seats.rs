@@ -156,6 +156,12 @@ impl Seats {
         })
     }
 
+    /// Whether this resting session's whole memory would fit, if all gave way that can.
+    pub fn could_wake(&self, resting: &Seat) -> bool {
+        let firm = self.taken.values().filter(|seat| seat.idle_since.or(seat.resting_since).is_none());
+        firm.map(|seat| seat.memory).sum::<u64>() + resting.cost.memory as u64 <= self.capacity.memory
+    }
+
     /// The session to evict for one that takes its memory back.
     pub fn gives_way_to_waking(&self) -> Option<Slot> {
         let idle = self.first_to_yield(0, |seat| seat.idle_since);

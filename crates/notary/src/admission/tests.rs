@@ -285,6 +285,32 @@ fn a_session_that_keeps_its_seat_is_not_evicted_and_one_that_was_is_told() {
     assert!(!ledger.keep_seat(waiting[1]));
 }
 
+#[test]
+fn sessions_keep_their_seats_only_while_memory_holds_them_all_awake() {
+    let cost = cost(2048);
+    let memory = (4 * cost.memory + cost.memory / 2) as u64;
+    let mut ledger = Admission::new(Capacity { memory, ..ROOMY });
+    let resting = Vec::from_iter((0..8).map(|second| {
+        ledger.advance(Duration::from_secs(second), Runnable::default());
+        let slot = ledger.admit(owner("a", 1), cost, USUAL).unwrap();
+        deliver(&mut ledger, slot);
+        ledger.rest(slot);
+        slot
+    }));
+    let (kept, others) = resting.split_at(4);
+    assert!(kept.iter().all(|&slot| ledger.keep_seat(slot)));
+    assert_eq!(ledger.take_orders(), [(others[0], Order::Evict)]);
+    assert!(others.iter().all(|&slot| !ledger.keep_seat(slot)));
+    for &slot in kept {
+        ledger.wake(slot);
+        assert!(ledger.usage().memory <= 1.0);
+    }
+    // A refusal costs no other session its seat.
+    assert_eq!(ledger.take_orders(), []);
+    ledger.leave(kept[0]);
+    assert!(ledger.keep_seat(resting[7]));
+}
+
 /// A notary with one thread that has all the work it may start, from the address 0.
 fn busy() -> Admission {
     let mut ledger = Admission::new(ROOMY);
