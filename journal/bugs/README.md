@@ -650,6 +650,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Under overload, a session gave up just after its sibling had sent a POST](sibling-gave-up-after-a-post.md)
 - [A set of pages was left with no notary, though enough served](stranded-set-of-pages.md)
 - [An eviction crossed the key exchange, and spent a login](eviction-spent-a-login.md)
+- [Sessions that asked to stay overfilled a notary's memory](stay-overfilled-memory.md)
+- [A bank that refuses a mode by hanging up was asked again and again](hang-ups-were-asked-again.md)
 - [The trial of a bank's patience could outlast its 20 s](trial-was-not-watched.md)
 
 ## The packages and the extension

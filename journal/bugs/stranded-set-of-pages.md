@@ -12,4 +12,4 @@
 
 **Cost.** Such a proof downloads everything twice. A notary that goes away on purpose can bring that about, which gives others more sessions in which a right guess goes unseen.
 
-**Tests.** `crates/cli/tests/prove/sets.rs`. Both failed before the fix.
+**Tests.** `crates/cli/tests/prove/sets.rs`. Both failed before the fix. `a_set_is_not_stranded_by_another_that_took_the_third_notary_while_its_own_was_busy` has the case of a busy notary.

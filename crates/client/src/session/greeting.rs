@@ -94,7 +94,8 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         let (mut place, mut tries) = crowd.enter(platform).await;
         loop {
             let mut outcome = on_heap(|| self.dial_once(point, terms, place)).await;
-            if let Some(next) = tries.after(&mut outcome).await {
+            let in_doubt = self.context.surveys.takes_another_suite(self.target, terms);
+            if let Some(next) = tries.after(&mut outcome, in_doubt).await {
                 place = next;
                 continue;
             }

@@ -81,6 +81,25 @@ mod tests {
         }
     }
 
+    /// A search comes back to the free notary after its own has only been busy, too.
+    #[test]
+    fn a_set_is_not_stranded_by_another_that_took_the_third_notary_while_its_own_was_busy() {
+        let claims =
+            |deal: &Deal, fetch| deal.seat(&Share { group: vec![0], fetch, shunned: None }).1.unwrap();
+        let deal = Deal::new(2, &[3]);
+        attest(&deal, 0, "a");
+        attest(&deal, 1, "b");
+        let mut busy = claims(&deal, 0);
+        assert!(busy.claim("c", false).is_none());
+        busy.claim("c", false).unwrap().keep();
+
+        // The other set now loses "b".
+        assert!(["a", "c"].iter().all(|name| claims(&deal, 1).claim(name, true).is_none()));
+        let deal = deal.without_stranding(1).unwrap();
+        let held = [(0, "a"), (1, "c")].map(|(set, name)| claims(&deal, set).claim(name, false));
+        assert!(held.iter().all(Option::is_some));
+    }
+
     #[test]
     fn a_lone_fleet_is_dealt_anew_only_if_another_set_has_kept_two_notaries_and_only_twice() {
         let mut deal = Deal::new(2, &[3]);

@@ -172,8 +172,10 @@ impl<P: Platform> Tries<'_, P> {
     }
 
     /// The place for another try, if the client's other connections may explain this `outcome` of a hello.
-    pub async fn after<T>(&mut self, outcome: &mut Result<Said<T>, Error>) -> Option<Place> {
+    /// A hang-up on terms that are `in_doubt` is likely a refusal, and isn't waited out.
+    pub async fn after<T>(&mut self, outcome: &mut Result<Said<T>, Error>, in_doubt: bool) -> Option<Place> {
         match outcome {
+            Ok(Err(tls::Error::Refused(_, None))) if in_doubt => self.later_pauses = LATER_SPACINGS.len(),
             Ok(Err(tls::Error::Refused(_, None) | tls::Error::Closed)) => {}
             Err(error) if error.party() == Party::Server => {}
             _ => return None,

@@ -75,7 +75,8 @@ impl Target<'_> {
         let (mut place, mut tries) = crowd.enter(platform).await;
         loop {
             let mut outcome = on_heap(|| self.shake_hands_once(platform, place, terms, time_ms)).await;
-            let Some(next) = tries.after(&mut outcome).await else { return outcome };
+            let in_doubt = surveys.is_unsettled(*self) || surveys.takes_another_suite(*self, terms);
+            let Some(next) = tries.after(&mut outcome, in_doubt).await else { return outcome };
             place = next;
         }
     }

@@ -154,6 +154,16 @@ impl Surveys {
         }
     }
 
+    /// Whether the server last took another suite than that of these terms.
+    pub fn takes_another_suite(&self, target: Target<'_>, terms: Terms) -> bool {
+        self.known(target).is_some_and(|known| known.mode.suite != terms.mode.suite)
+    }
+
+    /// Whether the server has refused the cheapest terms, and nothing points to others yet.
+    pub(super) fn is_unsettled(&self, target: Target<'_>) -> bool {
+        matches!(self.finding(target), Some(Finding::Hardened))
+    }
+
     /// Whether the cheapest terms are worth trying: nothing rules them out, and the server has yet to answer.
     pub fn may_guess(&self, target: Target<'_>) -> bool {
         !target.only_tls13 && !target.wants_browser() && self.finding(target).is_none()
@@ -202,15 +212,16 @@ impl Surveys {
         let new = if target.only_tls13 { Survey::of_tls13 } else { Survey::new };
         let new = || new(target.name).in_style(target.hello);
         let (mut first, stale) = (new(), self.known(target));
-        let terms = match self.survey(platform, (target, stale), &mut first, false).await {
+        let terms = match self.survey(platform, (target, stale), &mut first, false, None).await {
             // A link that stalls or a server that is overloaded drops a hello, but seldom the same one twice.
             Err(_) if first.is_in_doubt() => {
-                self.survey(platform, (target, stale), &mut new(), true).await?.0
+                self.survey(platform, (target, stale), &mut new(), true, None).await?.0
             }
             Ok((terms, was_crowded))
                 if (was_crowded || first.may_have_missed(terms)) && self.news(target, stale).is_none() =>
             {
-                self.survey(platform, (target, stale), &mut new(), true).await.map_or(terms, |it| it.0)
+                let (second, found) = (&mut new(), Some(terms).filter(|&it| !first.may_have_missed(it)));
+                self.survey(platform, (target, stale), second, true, found).await.map_or(terms, |it| it.0)
             }
             outcome => outcome?.0,
         };
@@ -225,22 +236,27 @@ impl Surveys {
     }
 
     /// Also returns whether the terms may be dear only because the client's other connections crowded the first inquiry out.
-    /// In the survey that `is_last`, an inquiry that may have been is made again.
+    /// In the survey that `is_last`, an inquiry that may have been is made again. Terms that were `found` before stand
+    /// if the first inquiry still gets no answer.
     async fn survey(
         &self,
         platform: &impl Platform,
         (target, stale): (Target<'_>, Option<Terms>),
         survey: &mut Survey,
         is_last: bool,
+        found: Option<Terms>,
     ) -> Result<(Terms, bool), Error> {
         let (crowd, mut inquiries) = (&self.crowd(target), survey.inquiries(random));
-        let asking = Asking { platform, target, crowd, limit: None, insists: is_last };
-        let Asked { round_trip, took, was_crowded } = on_heap(|| asking.ask(&mut inquiries[0])).await?;
+        let asking = Asking { platform, target, crowd, limit: None, insists: is_last, is_wary: true };
+        let Asked { round_trip, took, mut is_answered, was_crowded } =
+            on_heap(|| asking.ask(&mut inquiries[0])).await?;
+        if let Some(terms) = found.filter(|_| !is_answered) {
+            return Ok((terms, false));
+        }
         *self.notes(target).round_trip.lock() = round_trip;
         // Any longer went on waiting for a relay.
         let took = took.min(GREETING);
         let (patience, spacing) = (if is_last { LAST_INQUIRY } else { INQUIRY }, SPACING + took.min(INQUIRY));
-        let asking = &Asking { limit: Some(patience.max(4 * took)), ..asking };
         let mut mishap = None;
         loop {
             if let Some(terms) = self.news(target, stale).map(Ok).or_else(|| survey.conclude(&inquiries)) {
@@ -249,6 +265,8 @@ impl Surveys {
             }
             self.note(target, survey.likely().map_or(Finding::Hardened, Finding::Suggests));
             inquiries = survey.inquiries(random);
+            // A server that has refused in words doesn't refuse by hanging up.
+            let asking = &Asking { limit: Some(patience.max(4 * took)), is_wary: is_answered, ..asking };
             // Each connection is dropped at its answer, so a server that takes one at a time gets to all.
             let asked = inquiries.iter_mut().zip(0..).map(|(inquiry, number)| async move {
                 if number > 0 && is_last {
@@ -256,7 +274,9 @@ impl Surveys {
                 }
                 on_heap(|| asking.ask(inquiry)).await
             });
-            mishap = mishap.or(join_all(asked).await.into_iter().find_map(Result::err));
+            let outcomes = join_all(asked).await;
+            is_answered |= outcomes.iter().flatten().any(|it| it.is_answered);
+            mishap = mishap.or(outcomes.into_iter().find_map(Result::err));
         }
     }
 }
@@ -270,6 +290,8 @@ struct Asking<'a, P> {
     limit: Option<Duration>,
     /// Whether to ask again after a hang-up that the client's other connections may explain.
     insists: bool,
+    /// Whether that holds even for a hang-up that met none of them.
+    is_wary: bool,
 }
 
 /// How an inquiry went.
@@ -278,13 +300,14 @@ struct Asked {
     round_trip: Option<Duration>,
     /// With the dial.
     took: Duration,
+    is_answered: bool,
     /// Whether it got no answer, beside other connections.
     was_crowded: bool,
 }
 
 impl<P: Platform> Asking<'_, P> {
     async fn ask(&self, inquiry: &mut Inquiry) -> Result<Asked, Error> {
-        let Self { platform, target, crowd, limit, insists } = *self;
+        let Self { platform, target, crowd, limit, insists, mut is_wary } = *self;
         let (mut place, mut tries) = crowd.enter(platform).await;
         loop {
             let (began, mut is_answered) = (platform.now(), false);
@@ -306,14 +329,15 @@ impl<P: Platform> Asking<'_, P> {
                 None => asking.await.map(Some),
             };
             let (took, was_crowded) = (platform.now() - began, !is_answered && tries.company().0 > 0);
+            is_wary |= was_crowded;
             let asks_again = !is_answered
                 && match &outcome {
-                    Ok(_) => insists,
+                    Ok(_) => insists && is_wary,
                     Err(error) => error.party() == Party::Server && (insists || limit.is_none()),
                 };
             let next = if asks_again { tries.again().await } else { None };
             let Some(next) = next else {
-                return outcome.map(|round_trip| Asked { round_trip, took, was_crowded });
+                return outcome.map(|round_trip| Asked { round_trip, took, is_answered, was_crowded });
             };
             place = next;
         }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use blindnotary_decisions::{Error, Kind, Party, choice::Memory};
-use blindnotary_tls::Roots;
+use blindnotary_tls::{self as tls, Roots};
 use blindnotary_wire::HEARTBEAT;
 use futures::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
@@ -26,14 +26,15 @@ const SECOND: Duration = Duration::from_secs(1);
 /// How long the bank takes to answer.
 const ANSWER: Duration = Duration::from_secs(30);
 
-/// A platform whose relays are `ws://sound`, `ws://down`, `ws://hung`, `ws://full`, `ws://restarts`, and
-/// `ws://freezes` once it carries bytes.
+/// A platform whose relays are `ws://sound`, `ws://down`, `ws://hung`, `ws://full`, `ws://restarts`,
+/// `ws://freezes` once it carries bytes, and `ws://curt`, whose bank hangs up on every hello.
 struct Relayed {
     origin: Instant,
     relays: Rc<Relays>,
     /// How long a connection's first bytes are held back.
     held_for: Duration,
     from_notaries: fn(Duration) -> Option<LastMessage>,
+    dials: Cell<usize>,
 }
 
 struct Stream {
@@ -52,6 +53,7 @@ impl Relayed {
             relays: relays.into(),
             held_for: Duration::ZERO,
             from_notaries: |_| None,
+            dials: Cell::default(),
         }
     }
 
@@ -95,6 +97,7 @@ impl Platform for Relayed {
     }
 
     async fn dial_server(&self, url: String) -> io::Result<Stream> {
+        self.dials.update(|dials| dials + 1);
         Ok(Stream {
             url,
             relays: self.relays.clone(),
@@ -149,6 +152,7 @@ impl AsyncRead for Stream {
         match self.left.get() {
             Some(now) => Poll::Ready(Err(io::Error::other(self.relays.lost(&self.url, stopped(), now)))),
             None if self.url == "ws://sound" && self.sent.elapsed() >= ANSWER => Poll::Ready(Ok(1)),
+            None if self.url == "ws://curt" => Poll::Ready(Ok(0)),
             None => Poll::Pending,
         }
     }
@@ -193,8 +197,7 @@ async fn a_relay_that_refuses_is_asked_for_a_minute_and_one_that_is_down_only_on
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_survey_that_waits_for_a_relay_does_not_blame_the_bank() {
+async fn failed_survey(platform: &Relayed) -> Error {
     let (name, roots) = ("bank.test".parse().unwrap(), Roots::default());
     let target = Target {
         name: &name,
@@ -205,8 +208,35 @@ async fn a_survey_that_waits_for_a_relay_does_not_blame_the_bank() {
         named_mode: None,
         hello: Default::default(),
     };
-    let error = Surveys::default().terms(&Relayed::new(&["full"]), target).await.unwrap_err();
+    Surveys::default().terms(platform, target).await.unwrap_err()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_that_waits_for_a_relay_does_not_blame_the_bank() {
+    let error = failed_survey(&Relayed::new(&["full"])).await;
     assert_eq!((error.kind(), error.party()), ("busy", Party::Relay));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_survey_repeats_only_its_first_hello_at_a_bank_that_refuses_by_hanging_up() {
+    const INQUIRIES: usize = 8;
+    let platform = Relayed::new(&["curt"]);
+    assert_eq!(failed_survey(&platform).await.party(), Party::Server);
+    assert_eq!(platform.dials.get(), 2 * INQUIRIES + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hang_up_at_a_bank_that_has_answered_is_waited_out_unless_its_terms_are_in_doubt() {
+    for (in_doubt, expected) in [(true, 1), (false, 3)] {
+        let (platform, crowd) = (Relayed::new(&["curt"]), Crowd::default());
+        crowd.enter(&platform).await.0.note_answer();
+        let mut tries = crowd.enter(&platform).await.1;
+        let (mut hang_up, mut redials) = (Ok(Err::<(), _>(tls::Error::Refused(Default::default(), None))), 0);
+        while tries.after(&mut hang_up, in_doubt).await.is_some() {
+            redials += 1;
+        }
+        assert_eq!(redials, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
