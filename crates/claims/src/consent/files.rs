@@ -4,13 +4,11 @@
 //! stream is decoded where it stands, as is whatever else starts like zlib. Only a right checksum lets the search pass
 //! over any byte, and a stream that can't be decoded refuses the file.
 
-use std::collections::BTreeMap;
-
 use flate2::{Decompress, FlushDecompress, Status};
 use memchr::memmem;
 
 use super::{
-    objects::{Number, Objects, number_after, print},
+    objects::{Number, Objects, draws_text, number_after},
     printed::{Font, strings},
     search::squeezed,
 };
@@ -24,8 +22,10 @@ const MOST_UNPACKED: usize = 64 << 20;
 const LAYERS: u8 = 3;
 /// How far before a stream its dictionary may start. A picture's palette alone can take 4,096 bytes, as four inks in octal.
 const DICTIONARY: usize = 8192;
-/// How many fonts of one name are read beside other names' fonts.
-const MOST_NAMESAKES: usize = 8;
+/// How often the streams that draw text may be read, for all pages and all fonts of one name.
+const READINGS: usize = 10;
+/// How many more bytes may be read, as where each page draws one letterhead.
+const MOST_SHARED: usize = 8 << 20;
 /// The filters that only a picture has.
 const CODECS: [&[u8]; 4] = [b"DCTDecode", b"JPXDecode", b"CCITTFaxDecode", b"JBIG2Decode"];
 
@@ -34,6 +34,8 @@ pub(crate) fn unpacked(file: &[u8], no_secrets: &[String]) -> Result<Vec<Vec<u8>
     let mut unpacker =
         Unpacker { room: MOST_UNPACKED, texts: Vec::new(), objects: Objects::default(), obstacle: None };
     unpacker.unpack(file, LAYERS)?;
+    let mut printed = vec![strings(file).concat()];
+    unpacker.print_pages(&mut printed);
     if let Some(obstacle) = unpacker.obstacle.filter(|_| !no_secrets.iter().any(|it| it == DOCUMENT)) {
         return Err(Kind::Credential.error(format!(
             "the document {obstacle}, so it can't be searched for your login. If you have read all of it, and it has \
@@ -43,8 +45,6 @@ pub(crate) fn unpacked(file: &[u8], no_secrets: &[String]) -> Result<Vec<Vec<u8>
     let mut fonts = Vec::from_iter(unpacker.texts.iter().filter_map(|(_, text)| Font::of(text)));
     fonts.sort();
     fonts.dedup();
-    let mut printed = vec![strings(file).concat()];
-    printed.extend(unpacker.print_pages()?);
     for (_, text) in std::mem::take(&mut unpacker.texts) {
         let strings = strings(&text);
         // A font's name may lead nowhere, as in an earlier revision, so each is also tried on all.
@@ -78,24 +78,13 @@ struct Inflated {
 }
 
 impl Unpacker {
-    /// What the pages print, through all their fonts and streams: in the file's order, and in each page's own.
-    fn print_pages(&mut self) -> Result<Vec<Vec<u8>>> {
-        let streams = || self.texts.iter().filter_map(|(own, text)| Some(((*own)?, &text[..])));
-        let tables = BTreeMap::from_iter(streams().filter_map(|(own, text)| Some((own, Font::of(text)?))));
-        let (fonts, by_number) = (self.objects.fonts(&tables), BTreeMap::from_iter(streams()));
-        let in_file = Vec::from_iter(streams().map(|it| it.1).filter(|it| draws_text(it)));
-        let parts = |page: &[Number]| page.iter().filter_map(|it| by_number.get(it).copied()).collect();
-        let (mut printed, mut room) = (Vec::new(), self.room);
-        for parts in [in_file].into_iter().chain(self.objects.pages().map(parts)) {
-            let len = parts.iter().map(|it| it.len()).sum();
-            room = room.checked_sub(len).ok_or_else(too_large)?;
-            let operators = parts.join(&b' ');
-            // Pages that give a name to different fonts do so in turn.
-            for turn in 0..fonts.values().map(Vec::len).max().unwrap_or(1).min(MOST_NAMESAKES) {
-                printed.push(print(&operators, |name| fonts.get(name).map(|it| it[turn.min(it.len() - 1)])));
-            }
+    fn print_pages(&mut self, printed: &mut Vec<Vec<u8>>) {
+        let streams = Vec::from_iter(self.texts.iter().filter_map(|(own, text)| Some(((*own)?, &text[..]))));
+        let drawn: usize = streams.iter().filter(|it| draws_text(it.1)).map(|it| it.1.len()).sum();
+        let room = self.room.min(MOST_SHARED + READINGS * drawn);
+        if self.objects.print(&streams, room, printed).is_none() {
+            self.obstacle.get_or_insert("has pages that take too long to read");
         }
-        Ok(printed)
     }
 
     fn unpack(&mut self, text: &[u8], layers: u8) -> Result<()> {
@@ -250,12 +239,6 @@ fn is_picture(dictionary: &[u8]) -> bool {
     let letters = squeezed(dictionary);
     let has = |word: &[u8]| memmem::find(&letters, word).is_some();
     has(b"SubtypeImage") || CODECS.into_iter().any(has)
-}
-
-/// Whether `text` may be a page's operators, and is no font's program or other binary.
-fn draws_text(text: &[u8]) -> bool {
-    let is_plain = text.iter().take(8).all(|it| it.is_ascii_graphic() || it.is_ascii_whitespace());
-    is_plain && [b"BT", b"Tf", b"Tj", b"TJ"].iter().any(|it| memmem::find(text, *it).is_some())
 }
 
 /// Whether the stream with this `dictionary` is an attached file whose `text` no search can read. An attachment needn't

@@ -35,11 +35,20 @@ pub(super) fn number_after(before: &[u8]) -> Option<Number> {
     number(generation).and(number(own))
 }
 
+/// How many fonts of one name are read beside other names' fonts.
+const MOST_NAMESAKES: usize = 8;
+/// Stands for the key of an object that is an array.
+const ARRAY: &[u8] = b"";
+
+/// A key of an object, and the objects that it refers to.
+type Reference = (Vec<u8>, Vec<Number>);
+/// The fonts that each name has.
+type Named<'a> = BTreeMap<&'a [u8], Vec<&'a Font>>;
+
 /// What the objects of a file refer to.
 #[derive(Default)]
 pub(super) struct Objects {
-    /// For each key, an object that has it, and what the key refers to there.
-    references: BTreeMap<Vec<u8>, Vec<(Number, Vec<Number>)>>,
+    references: BTreeMap<Number, Vec<Reference>>,
 }
 
 impl Objects {
@@ -47,7 +56,7 @@ impl Objects {
     pub fn add_file(&mut self, file: &[u8]) {
         let mut starts = memmem::find_iter(file, b"obj").peekable();
         while let Some(at) = starts.next() {
-            let body = &file[at..starts.peek().copied().unwrap_or(file.len())];
+            let body = &file[at + b"obj".len()..starts.peek().copied().unwrap_or(file.len())];
             let body = &body[..memmem::find(body, b"stream").unwrap_or(body.len())];
             number_after(&file[..at]).into_iter().for_each(|own| self.add(own, body));
         }
@@ -67,51 +76,152 @@ impl Objects {
     }
 
     fn add(&mut self, own: Number, body: &[u8]) {
-        let words = Vec::from_iter(words(body));
-        for (at, key) in words.iter().enumerate().filter(|(_, it)| it.starts_with(b"/")) {
+        let words = Vec::from_iter([ARRAY].into_iter().chain(words(body)));
+        for (at, key) in words.iter().enumerate().filter(|(at, it)| *at == 0 || it.starts_with(b"/")) {
             let triples = words[at + 1..].chunks_exact(3);
             let targets = Vec::from_iter(triples.map_while(|it| number(it[0]).filter(|_| it[2] == b"R")));
             if !targets.is_empty() {
-                self.references.entry(key.to_vec()).or_default().push((own, targets));
+                self.references.entry(own).or_default().push((key.to_vec(), targets));
             }
         }
     }
 
-    fn under(&self, key: &[u8]) -> &[(Number, Vec<Number>)] {
-        self.references.get(key).map_or(&[], |it| it)
-    }
+    /// Adds to `printed` what the `streams` print through all their fonts: in the file's order, and in each page's own.
+    /// It gives up once that has taken more than `room`, in bytes read or printed.
+    pub fn print(&self, streams: &[(Number, &[u8])], room: usize, printed: &mut Vec<Vec<u8>>) -> Option<()> {
+        let tables = BTreeMap::from_iter(streams.iter().filter_map(|it| Some((it.0, Font::of(it.1)?))));
+        let by_number = BTreeMap::from_iter(streams.iter().copied());
+        let all = || self.references.iter().flat_map(|(own, all)| all.iter().map(|it| (*own, it)));
+        let with_table = all().filter(|(_, it)| it.0 == b"/ToUnicode");
+        let fonts = with_table.filter_map(|(own, it)| Some((own, tables.get(&it.1[0])?))).collect();
+        let mut printer = Printer { objects: self, fonts, room, printed };
 
-    /// The streams of each page that has several, in its order.
-    pub fn pages(&self) -> impl Iterator<Item = &[Number]> {
-        self.under(b"/Contents").iter().map(|it| &it.1[..]).filter(|it| it.len() > 1)
-    }
-
-    /// The fonts that each name has, given the `tables` by their streams' numbers.
-    pub fn fonts<'f>(&self, tables: &'f BTreeMap<Number, Font>) -> BTreeMap<&[u8], Vec<&'f Font>> {
-        let with_table = self.under(b"/ToUnicode").iter();
-        let fonts = BTreeMap::from_iter(with_table.filter_map(|(own, to)| Some((own, tables.get(&to[0])?))));
-        let mut named = BTreeMap::<_, Vec<_>>::new();
-        for (name, references) in &self.references {
-            for font in references.iter().filter_map(|it| fonts.get(&it.1[0])) {
-                let known = named.entry(&name[..]).or_default();
-                known.extend(Some(*font).filter(|it| !known.contains(it)));
+        let in_file = Vec::from_iter(streams.iter().map(|it| it.1).filter(|it| draws_text(it)));
+        let mut named = Named::new();
+        self.references.values().for_each(|it| printer.name_fonts(it, &mut named));
+        printer.print(&in_file, &named)?;
+        for (page, (_, contents)) in all().filter(|(_, it)| it.0 == b"/Contents") {
+            let arrays = printer.references_of(contents[0])?.iter().filter(|it| it.0 == ARRAY);
+            for numbers in arrays.map(|it| &it.1).chain([contents]) {
+                printer.spend(numbers.len())?;
+                let parts = Vec::from_iter(numbers.iter().filter_map(|it| by_number.get(it).copied()));
+                let named = printer.fonts_of(page)?;
+                printer.print(&parts, &named)?;
             }
         }
-        named
+        // A form is a stream with fonts of its own.
+        for &(form, text) in streams.iter().filter(|it| draws_text(it.1)) {
+            let named = printer.fonts_of(form)?;
+            if !named.is_empty() {
+                printer.print(&[text], &named)?;
+            }
+        }
+        Some(())
     }
 }
 
-/// What a page's `operators` print, if each string is read in the font that the last `Tf` named. A name without a table
-/// prints its bytes.
-pub(super) fn print<'f>(operators: &[u8], font_of: impl Fn(&[u8]) -> Option<&'f Font>) -> Vec<u8> {
-    let name_before =
-        |at: usize| last_words(&operators[..at]).map(|it| it.0).filter(|it| it.starts_with(b"/"));
-    let changes = memmem::find_iter(operators, b"Tf").filter_map(|at| Some((at, font_of(name_before(at)?))));
-    let (mut printed, mut start, mut font) = (Vec::new(), 0, None::<&Font>);
-    for (end, next) in changes.chain([(operators.len(), None)]) {
-        let strings = strings(&operators[start..end]);
-        printed.extend(font.map_or_else(|| strings.concat(), |font| font.read(&strings)));
-        (start, font) = (end, next);
+/// Reads pages while it has room. They may share streams and fonts, so the file's size doesn't bound the work.
+struct Printer<'a> {
+    objects: &'a Objects,
+    /// The table of each object that is a font.
+    fonts: BTreeMap<Number, &'a Font>,
+    room: usize,
+    printed: &'a mut Vec<Vec<u8>>,
+}
+
+impl<'a> Printer<'a> {
+    fn spend(&mut self, bytes: usize) -> Option<()> {
+        self.room = self.room.checked_sub(bytes)?;
+        Some(())
     }
+
+    fn references_of(&mut self, own: Number) -> Option<&'a [Reference]> {
+        let references = self.objects.references.get(&own).map_or(&[][..], |it| it);
+        self.spend(size_of::<Number>() * (1 + references.len()))?;
+        Some(references)
+    }
+
+    fn name_fonts(&self, references: &'a [Reference], named: &mut Named<'a>) {
+        for (name, targets) in references {
+            if let Some(&font) = self.fonts.get(&targets[0]) {
+                let known = named.entry(name).or_default();
+                if known.len() < MOST_NAMESAKES && !known.iter().any(|it| std::ptr::eq(*it, font)) {
+                    known.push(font);
+                }
+            }
+        }
+    }
+
+    /// The fonts that a `page` names, and then those that it inherits.
+    fn fonts_of(&mut self, page: Number) -> Option<Named<'a>> {
+        const MOST_OBJECTS: usize = 32;
+        let (mut named, mut scope, mut at) = (Named::new(), vec![page], 0);
+        while let Some(&own) = scope.get(at) {
+            let references = self.references_of(own)?;
+            self.name_fonts(references, &mut named);
+            for (key, targets) in references {
+                let leads_on = matches!(&key[..], b"/Resources" | b"/Font" | b"/Parent");
+                if leads_on && scope.len() < MOST_OBJECTS && !scope.contains(&targets[0]) {
+                    scope.push(targets[0]);
+                }
+            }
+            at += 1;
+        }
+        Some(named)
+    }
+
+    /// Prints the `parts` of a page. A name that has several fonts gets each in turn.
+    fn print(&mut self, parts: &[&[u8]], named: &Named<'a>) -> Option<()> {
+        for turn in 0..named.values().map(Vec::len).max().unwrap_or(1) {
+            self.spend(parts.iter().fold(0, |sum: usize, it| sum.saturating_add(it.len())))?;
+            let operators = parts.join(&b' ');
+            let text = print(&operators, |name| named.get(name).map(|it| it[turn.min(it.len() - 1)]));
+            self.spend(text.len().saturating_sub(operators.len()))?;
+            self.printed.extend((!text.is_empty()).then_some(text));
+        }
+        Some(())
+    }
+}
+
+/// Whether `text` may be a page's operators, and is no font's program or other binary.
+pub(super) fn draws_text(text: &[u8]) -> bool {
+    let is_plain = text.iter().take(8).all(|it| it.is_ascii_graphic() || it.is_ascii_whitespace());
+    is_plain && [b"BT", b"Tf", b"Tj", b"TJ"].iter().any(|it| memmem::find(text, *it).is_some())
+}
+
+/// What a page's `operators` print, if each string is read in the font that the last `Tf` named, or that `Q` has
+/// restored since. A name without a table prints its bytes.
+fn print<'f>(operators: &[u8], font_of: impl Fn(&[u8]) -> Option<&'f Font>) -> Vec<u8> {
+    let read = |font: Option<&Font>, operators: &[u8]| {
+        let strings = strings(operators);
+        font.map_or_else(|| strings.concat(), |font| font.read(&strings))
+    };
+    let is_gap =
+        |at: usize| operators.get(at).is_none_or(|it| it.is_ascii_whitespace() || b"<>[]()".contains(it));
+    let is_word = |at: usize| is_gap(at.wrapping_sub(1)) && (is_gap(at + 1) || operators[at + 1] == b'/');
+    let (mut printed, mut start, mut font, mut saved) = (Vec::new(), 0, None, Vec::new());
+    // How many brackets of a string are open. A picture's bytes needn't close theirs, so `Tf` does.
+    let mut depth = 0_usize;
+    let mut bytes = operators.iter().enumerate();
+    while let Some((at, byte)) = bytes.next() {
+        let mut next = None;
+        match byte {
+            b'\\' if depth > 0 => _ = bytes.next(),
+            b'(' => depth += 1,
+            b')' => depth = depth.saturating_sub(1),
+            b'q' if depth == 0 && is_word(at) => saved.push(font),
+            b'Q' if depth == 0 && is_word(at) => next = saved.pop(),
+            b'T' if operators.get(at + 1) == Some(&b'f') => {
+                next =
+                    last_words(&operators[..at]).filter(|it| it.0.starts_with(b"/")).map(|it| font_of(it.0));
+            }
+            _ => {}
+        }
+        if let Some(next) = next {
+            printed.extend(read(font, &operators[start..at]));
+            (start, font, depth) = (at, next, 0);
+        }
+    }
+    printed.extend(read(font, &operators[start..]));
     printed
 }

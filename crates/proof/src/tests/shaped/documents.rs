@@ -382,6 +382,72 @@ fn a_login_is_followed_through_a_pages_fonts_and_streams() {
     }
 }
 
+/// What is wrong with a PDF that has these `objects`, and ten fonts from object 100 on, each with codes of its own.
+fn problem_with_fonts(mut objects: Vec<(u8, String, String)>) -> String {
+    for font in 0..10 {
+        let first = 128 * u32::from(font);
+        objects.push((100 + font, format!("/ToUnicode {} 0 R", 120 + font), String::new()));
+        let table = format!("1 beginbfrange <{first:04X}> <{:04X}> <0020> endbfrange", first + 94);
+        objects.push((120 + font, String::new(), table));
+    }
+    problem_with_objects(&Vec::from_iter(objects.iter().map(|it| (it.0, &it.1[..], it.2.as_bytes()))))
+}
+
+#[test]
+fn a_login_is_read_in_its_own_pages_fonts_and_in_one_that_is_restored() {
+    for (text, is_login) in [(TOKEN, true), ("Statement of Ann Lee for March", false)] {
+        // The letters take turns between the fonts 8 and 9.
+        let letters = |around: [(&str, &str); 2]| {
+            Vec::from_iter(text.bytes().enumerate().map(|(at, byte)| {
+                let (before, after) = around[at % 2];
+                format!("{before} <{:04X}> Tj {after} ", usize::from(byte - 32) + 128 * (8 + at % 2))
+            }))
+        };
+        let named = letters([("/A 9 Tf", ""), ("/B 9 Tf", "")]);
+        let restored = format!("/A 9 Tf {}", letters([("", ""), ("q/B 9 Tf ( Q ) Tj", "Q")]).concat());
+        let fonts = "/Font<</A 108 0 R/B 109 0 R>>";
+        let object =
+            |number: u8, dictionary: &str, stream: &str| (number, dictionary.to_owned(), stream.to_owned());
+        let page = object(30, &format!("/Contents 31 0 R/Resources<<{fonts}>>"), "");
+        let (start, end) = named.split_at(named.len() / 2);
+        let cases = [
+            vec![page.clone(), object(31, "", &restored)],
+            vec![
+                object(30, "/Contents 31 0 R/Parent 32 0 R", ""),
+                object(31, "", &named.concat()),
+                object(32, "/Resources 33 0 R", ""),
+                object(33, fonts, ""),
+            ],
+            vec![object(31, &format!("/Subtype/Form/Resources<<{fonts}>>"), &named.concat())],
+            vec![
+                page,
+                object(32, "/Type/ObjStm/N 1/First 5", "31 0 [34 0 R 33 0 R]"),
+                object(33, "", &end.concat()),
+                object(34, "", &start.concat()),
+            ],
+        ];
+        for (case, objects) in cases.into_iter().enumerate() {
+            let other = |font: u8| object(10 + font, &format!("/Font<</A 10{font} 0 R/B 10{font} 0 R>>"), "");
+            let problem = problem_with_fonts((0..8).map(other).chain(objects).collect());
+            assert_eq!(
+                (problem.contains(SHOWN), problem.is_empty()),
+                (is_login, !is_login),
+                "{case}: {problem}"
+            );
+        }
+    }
+}
+
+#[test]
+fn pages_may_share_a_stream_but_not_without_bound() {
+    let letterhead = deflated(format!("BT (Bank) Tj ET{}", " ".repeat(100_000)).as_bytes());
+    for (copies, is_searched) in [(20, true), (200, false)] {
+        let page = format!("/Contents[{}]", "11 0 R ".repeat(copies));
+        let problem = problem_with_objects(&[(10, &page, b""), (11, "/Filter/FlateDecode", &letterhead)]);
+        assert_eq!((problem.is_empty(), problem.contains("too long to read")), (is_searched, !is_searched));
+    }
+}
+
 #[test]
 fn a_document_with_an_attached_archive_is_refused_and_one_with_an_attached_text_is_searched() {
     let attached = "/Type/EmbeddedFile/Filter/FlateDecode";
