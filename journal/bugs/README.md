@@ -514,6 +514,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A notary without the log's word counted as a failed dial](a-missing-word-was-a-failed-dial.md)
 - [A draft that a script ran published shared text unasked](a-script-published-shared-text.md)
 - [A proof showed a login that stood in two fonts, two streams, an archive or Base32](login-in-two-fonts-or-base32.md)
+- [A proof showed a login in a restored font or a page's own, and a small PDF was slow to search](login-in-a-pages-own-fonts.md)
+- [A list's later pages were sent unshown](later-pages-were-sent-unshown.md)
 
 ## Counting a login's lost sessions
 

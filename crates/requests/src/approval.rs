@@ -60,7 +60,7 @@ impl Risk {
 
 /// Fails if any request of `template` is [`unapproved`]. `Client::prove_template` makes this check.
 pub fn check_approved(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
-    refuse(unapproved(template, values, choices))
+    refuse(template, unapproved(template, values, choices))
 }
 
 /// The check for a template's author, who wrote its requests. It stops only what would pass a bank's guard against
@@ -68,16 +68,22 @@ pub fn check_approved(template: &Template, values: &Values, choices: &Choices) -
 pub(crate) fn check_tried(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
     let mut open = unapproved(template, values, choices);
     open.retain(|it| matches!(it.risk, Risk::Renewed | Risk::NamesAction));
-    refuse(open)
+    refuse(template, open)
 }
 
-fn refuse(open: Vec<Unapproved>) -> Result<(), Error> {
+fn refuse(template: &Template, open: Vec<Unapproved>) -> Result<(), Error> {
     if open.is_empty() {
         return Ok(());
     }
     let describe = |it: &Unapproved| {
         let headers = String::from_iter(it.headers.iter().map(|line| format!(", with {line:?}")));
-        format!("{}{headers} ({})", it.name, it.risk.warning())
+        let is_own = |page: &&Request| action_of(template.request(page.origin())) == it.name;
+        let later =
+            template.all_requests().filter(|it| continues(template, it) && bounds_pages(template, it));
+        let mut later = Vec::from_iter(later.filter(is_own).map(action_of).filter(|name| *name != it.name));
+        later.dedup();
+        let lead = if later.is_empty() { "" } else { ", and for its later pages " };
+        format!("{}{headers}{lead}{} ({})", it.name, later.join(" up to "), it.risk.warning())
     };
     let listed = Vec::from_iter(open.iter().map(describe));
     let flags = Vec::from_iter(open.iter().map(|it| format!("--allow {}", shell_word(&it.name))));
@@ -153,6 +159,12 @@ pub fn unapproved(template: &Template, values: &Values, choices: &Choices) -> Ve
     open
 }
 
+/// Whether `request` is for the second or the last page of a list. Those two show the form of all between them.
+fn bounds_pages(template: &Template, request: &Request) -> bool {
+    request.page() == 1
+        || !template.all_requests().any(|it| it.origin() == request.origin() && it.page() > request.page())
+}
+
 /// The header lines of `request`, as the template spells them.
 fn headers_of(request: &Request) -> Vec<String> {
     // Its parts are the target, the cookies, each other header, and any body.
@@ -176,14 +188,16 @@ pub fn may_act(request: &Request) -> bool {
 }
 
 /// Each GET that an extension or an app sends for `template` before its second screen, with `hidden` for each hole. It
-/// leaves out what [`may_act`], and a list's later pages if they only continue its first.
+/// leaves out what [`may_act`], and the pages between a list's second and last if they only continue its first.
 pub fn gets(template: &Template, hidden: &str) -> Vec<String> {
     let spell = |request: &Request| {
         let headers = headers_of(request).into_iter().filter_map(|line| own_text(&line, hidden));
         let address = request.spelled(|_| hidden).trim_end().to_owned();
         Vec::from_iter([address].into_iter().chain(headers)).join("\n")
     };
-    let own = template.all_requests().filter(|it| !may_act(it) && !continues(template, it));
+    let own = template
+        .all_requests()
+        .filter(|it| !may_act(it) && (!continues(template, it) || bounds_pages(template, it)));
     let visits = template.requests().iter().filter_map(|it| Some(it.visit()?.url.as_str()));
     let opened = template.login().into_iter().chain(visits).map(|url| format!("GET {url}"));
     let mut gets = Vec::from_iter(opened.chain(own.chain(token_requests(template)).map(spell)));

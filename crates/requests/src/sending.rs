@@ -130,10 +130,18 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
             && !(continues(template, request) && is_action_allowed(template.request(request.origin())))
             && !is_body_allowed(index)
     });
-    let requests =
-        requests.map(|it| it.1).chain(token_requests(template).filter(|it| !is_action_allowed(it)));
-    let (asks, flags): (Vec<_>, Vec<_>) =
-        requests.map(|it| (format!("{} {}", it.method(), it.url()), flag_for(it))).unzip();
+    // The first page's name covers those that continue it, and only that name does.
+    let is_later = |index, request| rules.has_form_of_read(index) && continues(template, request);
+    let requests = requests.map(|(index, request)| (request, is_later(index, request)));
+    let tokens = token_requests(template).filter(|it| !is_action_allowed(it)).map(|it| (it, false));
+    let (mut asks, mut flags) = (Vec::new(), Vec::new());
+    for (request, is_later) in requests.chain(tokens) {
+        asks.push(format!("{} {}", request.method(), request.url()));
+        let flag = flag_for(if is_later { template.request(request.origin()) } else { request });
+        if !(is_later && flags.contains(&flag)) {
+            flags.push(flag);
+        }
+    }
     if !(asks.is_empty() || is_allowed(ALLOW_READS)) {
         return refuse(format!(
             "the template would send {} in your name, which you haven't done yourself. If that only reads, add {}",

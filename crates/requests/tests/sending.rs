@@ -3,7 +3,7 @@
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_proof::{Choices, Template, Values, template::Observed};
 use blindnotary_requests::{
-    approval::{check_approved, request_names, unapproved},
+    approval::{check_approved, gets, request_names, unapproved},
     draft::{DraftOptions, draft_template},
     sending::{ALLOW_READS, check_sending},
 };
@@ -888,6 +888,29 @@ fn one_approval_covers_a_lists_pages_but_no_other_address_among_them() {
         assert!(asked.contains("page=3") && (names.len() == 1) == is_list, "{asked}");
         assert!(is_approved(&template, &values, &Vec::from_iter(names.iter().map(String::as_str))));
     }
+}
+
+#[test]
+fn a_refusal_shows_a_lists_later_pages_and_advises_the_name_that_covers_them() {
+    let mut request = with_token("https://bank.example/tx");
+    request["content_type"] = "application/json".into();
+    request["pages"] = json!({"most": 4, "url": "https://bank.example/tx?close={{page}}"});
+    request["json"] = json!({"of": "{of}", "rows": [{"tx": "{tx}"}]});
+    request["lists"] = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
+    let fields = json!({"of": {"type": "id", "pattern": "c-[0-9]{5,}"}, "tx": {"type": "id"}});
+    let template = json!({"version": 4, "link": "of", "requests": [request], "fields": fields});
+    let template = Template::parse(&template.to_string()).unwrap();
+    let choices = Choices { allow: vec!["bank.example".to_owned()], ..Choices::default() };
+    for values in [typed(), pasted(&template, Request::new("bank.example/tx").unwrap())] {
+        for check in [check_sending, check_approved] {
+            let refusal = check(&template, &values, &choices).unwrap_err().to_string();
+            assert!(refusal.contains("/tx?close=2") && refusal.contains("/tx?close=4"), "{refusal}");
+            assert!(refusal.ends_with("add --allow 'GET bank.example/tx'"), "{refusal}");
+        }
+        assert!(is_approved(&template, &values, &["bank.example", "GET bank.example/tx"]));
+    }
+    let listed = Vec::from_iter(gets(&template, "…").iter().map(|it| it.lines().next().unwrap().to_owned()));
+    assert_eq!(listed, ["", "?close=2", "?close=4"].map(|it| format!("GET https://bank.example/tx{it}")));
 }
 
 /// All that the borrower is asked about, and the names that their yes adds.
