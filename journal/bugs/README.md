@@ -516,6 +516,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A proof showed a login that stood in two fonts, two streams, an archive or Base32](login-in-two-fonts-or-base32.md)
 - [A proof showed a login in a restored font or a page's own, and a small PDF was slow to search](login-in-a-pages-own-fonts.md)
 - [A list's later pages were sent unshown](later-pages-were-sent-unshown.md)
+- [A test wanted a POST that a refused page rightly stops](test-of-a-changed-post-raced-its-page.md)
 
 ## Counting a login's lost sessions
 

@@ -312,16 +312,28 @@ async fn the_banks_own_form_is_known_though_it_ends_in_an_ampersand() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_response_cant_change_a_value_in_the_post_that_the_banks_page_made() {
-    let scene = Scene::new();
-    scene.serve(json!({ "id": "customer-7", "name": "send" }));
-    let giving = json!({ "json": { "name": "{deed}" } });
-    let paying = json!({ "url": scene.site.url("/pay?do={{deed}}"), "method": "POST", "repeatable": true });
-    let mut host = scene.logged_in(&scene.linked([giving, paying]), Counts::default()).await;
-    host.script("POST /pay?do=preview", &[], None);
-    host.approve("/pay?do=preview").await;
-    host.reach(ScreenKind::Trouble(Unreadable)).await.says("isn't what {{deed}} is elsewhere");
-    let posts = scene.site.provers_requests().into_iter().filter(|line| line.starts_with("POST"));
-    assert_eq!(Vec::from_iter(posts), ["POST /pay?do=preview"]);
+    for deed in ["preview", "send"] {
+        let scene = Scene::new();
+        scene.serve(json!({ "id": "customer-7", "name": deed }));
+        let giving = json!({ "json": { "name": "{deed}" } });
+        let paying =
+            json!({ "url": scene.site.url("/pay?do={{deed}}"), "method": "POST", "repeatable": true });
+        let mut host = scene.logged_in(&scene.linked([giving, paying]), Counts::default()).await;
+        host.script("POST /pay?do=preview", &[], None);
+        host.approve("/pay?do=preview").await;
+        if deed == "preview" {
+            host.reach(Review).await;
+        } else {
+            host.reach(ScreenKind::Trouble(Unreadable)).await.says("isn't what {{deed}} is elsewhere");
+        }
+        let mut posts = scene.site.provers_requests();
+        posts.retain(|line| line.starts_with("POST"));
+        // Either request may go first, and no POST leaves once a page has been refused.
+        assert!(
+            posts == ["POST /pay?do=preview"] || (deed == "send" && posts.is_empty()),
+            "{deed}: {posts:?}"
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
