@@ -281,6 +281,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The promises, checked for earlier releases](promises-checked.md) | Current |
 | [The targets of 0.6.0, and which were missed](targets-0.6.0.md) | Current |
 | [The targets of 0.5.0, and which were missed](targets-0.5.0.md) | Current |
+| [What the fixes at the limits cost](what-the-fixes-at-the-limits-cost.md) | Current |
 | [Timing after the speed work](timing-after-the-speed-work.md) | Current |
 | [Timing 0.6.0 against 0.5.0 and the baseline](timing-0.6.0.md) | Current |
 | [The faults of 0.4.0, tried again](finds-0.5.0.md) | Current |
