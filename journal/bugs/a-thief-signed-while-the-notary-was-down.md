@@ -6,10 +6,10 @@
 
 **Cause.** The notary compared the log's count of its keys only with what the same process had seen.
 
-**Fix.** It stores the count before each registration, and compares at its start.
+**Tried, in 587c2e66.** It stores the count before each registration, and compares at its start.
 
 **Cost.** One synced write for each rotation. A folder that is put back from a backup raises one false alarm. So does a spell on 0.6.0, which registers keys without writing the file. The log shows those just as it shows a thief's.
 
-**What remains.** A notary that can write nowhere, or never starts again, raises none.
+**Taken back.** That breaks the promise that a notary writes no file: `a_notary_writes_no_file_and_nor_does_a_relay` failed, since a notary that may write none died at its start. With the false alarms, that is worse than the bug, which stays open.
 
-**Test.** `a_thief_who_signs_while_the_notary_is_down_raises_the_alarm`, which was an expected failure.
+**Test.** `known_issue_a_thief_who_signs_while_the_notary_is_down_raises_no_alarm`.

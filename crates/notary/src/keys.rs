@@ -4,7 +4,6 @@
 //! that used it have ended, and then retired. The log takes an attestation only between those two
 //! entries, so an append that ended without an answer lands before the retirement or never.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,6 @@ use blindnotary_trust::{Attestation, Entry, KeyId, SigningKey};
 use tokio::sync::{Mutex, Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::key_count::KeyCount;
 use crate::metrics::Metrics;
 
 /// How long one append of a key event may take.
@@ -43,7 +41,6 @@ pub(crate) struct Keys {
     /// Locked for a whole rotation.
     history: Mutex<History>,
     rejected: Notify,
-    stored: KeyCount,
 }
 
 #[derive(Default)]
@@ -63,16 +60,8 @@ struct History {
 
 impl Keys {
     /// No key signs until the first [`rotate`](Self::rotate).
-    pub fn new(
-        log: LogClient,
-        credentials: Credentials,
-        folders: Vec<PathBuf>,
-        metrics: Arc<Metrics>,
-    ) -> Self {
-        // A leased identity ends with its process.
-        let folders = if credentials.certificate().lease().is_some() { Vec::new() } else { folders };
+    pub fn new(log: LogClient, credentials: Credentials, metrics: Arc<Metrics>) -> Self {
         Self {
-            stored: KeyCount { folders, node: credentials.certificate().node_id() },
             log,
             credentials,
             metrics,
@@ -152,15 +141,6 @@ impl Keys {
             history.inherited = true;
         }
         history.pending.get_or_insert_with(|| SigningKey::generate_strict(&self.credentials.latest()));
-        let earlier = match history.counted {
-            Some(count) => count,
-            None => self.log.keys_registered(Instant::now() + APPEND_TIME).await?,
-        };
-        // It is stored first, so that a crash leaves it too high, which raises no alarm.
-        let stored = self.stored.replace(earlier + 1).await;
-        if history.counted.is_none() {
-            self.report_foreign(earlier.saturating_sub(stored.unwrap_or(earlier)));
-        }
         let key = history.register(&self.log, APPEND_TIME).await?.expect("a key was pending");
         let id = key.id();
 
@@ -215,20 +195,13 @@ impl Keys {
         // Whoever else holds the identity must register a key to sign, however briefly, and that shows here.
         let foreign = count.saturating_sub(history.counted.unwrap_or(count));
         if foreign > 0 {
-            self.report_foreign(foreign);
-            self.stored.replace(count).await;
+            self.metrics.foreign_keys.inc_by(foreign);
+            tracing::error!(foreign, "another process uses this notary's identity, which may be stolen");
         }
         // A log that has lost both the key and its count was restored from a backup, and is counted anew.
         let is_restored = is_lost && history.counted.is_none_or(|counted| count < counted);
         history.counted = history.counted.max(Some(count)).filter(|_| !is_restored);
         is_lost
-    }
-
-    fn report_foreign(&self, foreign: u64) {
-        if foreign > 0 {
-            self.metrics.foreign_keys.inc_by(foreign);
-            tracing::error!(foreign, "another process uses this notary's identity, which may be stolen");
-        }
     }
 
     /// Erases the key for good, and retires it if the log answers soon.

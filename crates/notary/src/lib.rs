@@ -21,7 +21,6 @@ mod config;
 mod control;
 mod door;
 mod good_standing;
-mod key_count;
 mod keys;
 mod life;
 mod lookups;

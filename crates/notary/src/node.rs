@@ -91,11 +91,10 @@ impl Notary {
             bandwidth_mbit = config.bandwidth_mbit,
             "starting"
         );
-        let folders = EpochMemory::places_of_node(&config.credentials);
-        let epochs = EpochMemory::open(credentials.root(), folders.clone());
+        let epochs = EpochMemory::open(credentials.root(), EpochMemory::places_of_node(&config.credentials));
         let log = LogClient::connect_with(&config.replicas, &credentials, epochs);
         let metrics = Arc::new(Metrics::new());
-        let keys = Arc::new(Keys::new(log.clone(), credentials.clone(), folders, metrics.clone()));
+        let keys = Arc::new(Keys::new(log.clone(), credentials.clone(), metrics.clone()));
         let compute = Arc::new(Compute::start(capacity.threads).map_err(Error::Threads)?);
         let room = Room::new(capacity, compute.clone());
         let draining = CancellationToken::new();
