@@ -24,6 +24,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | With Rust 1.95, an app's module is 0.4% over its target of 2.5 MB | Build it with 1.96 | [More](module-outgrew-its-target.md) |
 | Some borrowers with under 1 Mbit/s fail | Use a faster link | |
 | A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [More](sick-relay-over-five-seconds.md) |
+| A notary whose `bandwidth_mbit` is thousands of times too high admits a whole burst, so others wait up to 32 s and a bank up to 28 s. The fault `full-links` used to have that setting, and failed with it. No test | Set it to what the link really sends | [More](../promises-checked-0.6.0.md#the-failures) |
 | Unless `bandwidth_mbit` is right, a flood's first sessions on a narrow link take minutes. A few are lost | Set it to what the link really sends | [More](../link-pauses.md) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |
 
@@ -730,6 +731,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Two notaries that took turns kept a borrower](two-notaries-took-turns.md)
 - [A ticket without a `jti` passed for many](ticket-without-an-id.md)
 - [A ticket's holder could write log lines without limit](log-lines-without-limit.md)
+- [One office's narrow line closed a notary to everyone](one-office-closed-a-notary.md)
 
 ## Restores, and which history is the log's
 
@@ -1065,3 +1067,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Checks that could not fail, and a test bank that panicked](checks-that-could-not-fail.md)
 - [The strikes missed their steps](strikes-missed-their-steps.md)
 - [A test took a session's connection for the survey's](test-took-a-session-for-the-survey.md)
+- [A certificate's date spelled a hidden amount](a-certificates-date-spelled-an-amount.md)

@@ -620,8 +620,7 @@ fn known_issue_borrowers_who_give_up_slow_downloads_keep_their_own_tenant_out() 
 }
 
 #[test]
-#[should_panic(expected = "an idle link has room")]
-fn known_issue_a_crowd_behind_one_narrow_link_of_its_own_keeps_other_addresses_out() {
+fn a_crowd_behind_one_narrow_link_of_its_own_keeps_no_other_address_out() {
     let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(125_000_000), ..ROOMY });
     let mut office = BTreeMap::new();
     for quarter in 1..=120 {
