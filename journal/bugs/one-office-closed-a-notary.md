@@ -14,4 +14,4 @@
 
 **Still open.** Two such offices at once can still do it, and that has no test.
 
-**Test.** `a_crowd_behind_one_narrow_link_of_its_own_keeps_no_other_address_out`, which was an expected failure.
+**Test.** `a_crowd_behind_one_narrow_link_of_its_own_keeps_no_other_address_out`, which was an expected failure. The case was run again on 2 Mbit/s, with and without a stated rate, and on 4: all 51 fast proofs took under a second. The silent crowd of `has_room_beside_silence` now has two addresses, since with one it holds nobody back.

@@ -677,7 +677,9 @@ fn seven_borrowers_who_download_nothing_leave_room_for_others() {
 /// Returns whether a newcomer then starts at once.
 fn has_room_beside_silence(quarters: u32, pace: f64) -> bool {
     let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
-    let slots = [(); 11].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+    // They have two addresses, since one keeps no other out.
+    let slots =
+        [1, 1, 1, 1, 1, 1, 3, 3, 3, 3, 3].map(|at| ledger.admit(owner("a", at), cost(2048), USUAL).unwrap());
     for quarter in 1..=quarters {
         let now = quarter * Duration::from_millis(250);
         ledger.advance(now, Runnable::default());
