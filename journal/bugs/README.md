@@ -473,6 +473,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A skip could hide a debt, moved money counted twice, and shared texts were published](a-limit-skipped-what-could-be-a-debt.md)
 - [A draft counted every group of rows, though nothing inside them told them apart](groups-that-nothing-inside-tells-apart.md)
 - [Three gaps in the fixes of drafts, amendments and approvals](three-gaps-in-the-second-fixes.md)
+- [Left open by the fixes at the limits](left-open-by-the-fixes-at-the-limits.md)
 
 ## Where a login is sent, and how often
 

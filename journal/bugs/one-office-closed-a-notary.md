@@ -12,6 +12,6 @@
 
 **Cost.** A full link always carries two addresses' downloads, as it does at its start. The floods weren't measured again, and their borrowers all have one address.
 
-**Still open.** Two such offices at once can still do it, and that has no test.
+**Still open.** One slow borrower elsewhere, or a second office, takes the only exception. A model that tested this fix saw a fast borrower wait 32 s then, in both runs with no stated rate, and 0.2 s with one. That has no test. And `seven_borrowers_who_download_nothing_leave_room_for_others` now passes by this rule alone, so its crowd needs two addresses.
 
 **Test.** `a_crowd_behind_one_narrow_link_of_its_own_keeps_no_other_address_out`, which was an expected failure. The case was run again on 2 Mbit/s, with and without a stated rate, and on 4: all 51 fast proofs took under a second. The silent crowd of `has_room_beside_silence` now has two addresses, since with one it holds nobody back.
