@@ -302,12 +302,23 @@ function classicWith(name: string, now: string, earlier: string): string {
 }
 
 test("a borrower sees each edit before sharing, and an officer's one press decides the loan", async (t) => {
-  const templates = [classicWith("footer.json", "</main>", "</main><footer>Closed on Sundays</footer>")];
-  const { site, browser, review } = await scene(t, { templates });
+  // An amendment only adds beside an amount, and only this page has a text after its amounts.
+  const template = JSON.parse(demo.read("harbor-classic.json"));
+  const [{ url, headers, content_type }] = template.requests;
+  const outline = [
+    '<!doctype html><html lang="en"><head>{skip}</head><body><header>{skip}</header><main>',
+    '<h1 id="name">{holder}</h1><p>{skip}</p><p>Checking, USD<br><b id="balance">{balance}</b></p>',
+    '<p>Savings, USD<br><b id="savings">{skip}</b></p><table>{skip}</table></main></body></html>',
+  ];
+  template.requests = [{ url: url.replace("/summary", "/account"), headers, content_type, outline }];
+  template.fields.balance.like = "1234.56";
+  writeFileSync(demo.file("activity.json"), JSON.stringify(template));
+  demo.run("template", "sign", "activity.json", "--key", "template.key");
+  const { site, browser, review } = await scene(t, { templates: ["activity.json"] });
   const page = await browser.open(site.origin);
   const share = await review(page);
   const flow = await browser.tab(FLOW);
-  const edit = /lacks "Closed on Sundays"/i;
+  const edit = /adds "Recent activity"/i;
   assert.match(await see(flow, "isn't quite as Ledgerlight expects"), edit);
   await look(flow, "review-with-edit", 520);
   await flow.setViewport({ width: 360, height: 553 });
@@ -330,13 +341,13 @@ test("a borrower sees each edit before sharing, and an officer's one press decid
 });
 
 test("an officer can't accept an edit above the amounts", async (t) => {
-  const templates = [classicWith("heading.json", "&#9875; Harbor Savings", "Harbor Bank")];
+  const templates = [classicWith("heading.json", "<header>&#9875; Harbor Savings</header>", "")];
   const { site, browser, review, office } = await scene(t, { templates });
   const page = await browser.open(site.origin);
   await review(page).then((share) => share());
   await see(page, "We have your details.");
   const shown = await office();
-  assert.match(shown, /in place of &quot;Harbor Bank[^]*only the key that signed the template can accept it/);
+  assert.match(shown, /adds &quot;[^&]*Harbor Savings[^]*only the key that signed the template can accept it/);
   assert.doesNotMatch(shown, /Accept in every proof/);
   assert.match(shown, /blindnotary verify LL-\w+\.proof .* --amendment heading --amend-with/);
 });
