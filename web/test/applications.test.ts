@@ -303,7 +303,10 @@ function classicWith(name: string, now: string, earlier: string): string {
 
 test("a borrower sees each edit before sharing, and an officer's one press decides the loan", async (t) => {
   // An amendment only adds beside an amount, and only this page has a text after its amounts.
-  const template = JSON.parse(demo.read("harbor-classic.json"));
+  const template = JSON.parse(demo.read("harbor-classic.json")) as {
+    requests: [{ url: string; headers: unknown; content_type: string; outline: string[] }];
+    fields: { balance: { like: string } };
+  };
   const [{ url, headers, content_type }] = template.requests;
   const outline = [
     '<!doctype html><html lang="en"><head>{skip}</head><body><header>{skip}</header><main>',
