@@ -315,7 +315,9 @@ for (const brand of BRANDS) {
     });
 
     test("a template that leaves part of the page unread is met only while that is accepted", async () => {
-      const page = await openStored(join(SAMPLES, "../v6-release"), "drafted.proof", "drafted.json", "loan-1");
+      // The template allows a day, so the page's clock is set to just after the proof was made.
+      const at = Date.parse("2027-01-10T02:00:00Z");
+      const page = await openStored(join(SAMPLES, "../v6-release"), "drafted.proof", "drafted.json", "loan-1", at);
       assert.match(await verdict(page, "Met"), /Weaker than usual[^]*could stand there unseen/);
       await pressByKeyboard(page, "More settings");
       await press(page, "Accept a template that leaves");
@@ -446,9 +448,14 @@ for (const brand of BRANDS) {
     });
 
     /** A proof that an earlier release made, with its template. */
-    async function openStored(folder: string, proof: string, template: string, bind: string): Promise<Page> {
+    async function openStored(folder: string, proof: string, template: string, bind: string, at = 0): Promise<Page> {
       const [fleet, own] = [`Old=${join(folder, "trust.json")}`, join(folder, template)];
       const page = await browser.openApart(makePage("stored", fleet, join(folder, "ca.pem"), "--template", own));
+      if (at) {
+        await page.evaluateOnNewDocument(MOVABLE_CLOCK);
+        await page.reload();
+        await until("the page's clock", () => page.evaluate(`moveClock(${at - Date.now()}), true`));
+      }
       await choose(page, "#proof", join(folder, proof));
       await choose(page, "#template", own);
       await type(page, "#bind", bind);
